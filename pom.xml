@@ -52,6 +52,7 @@
     <module>lab/verify</module>
     <module>lab/simulation</module>
     <module>lab/commands</module>
+    <module>lab/e2e</module>
     <module>lab/runner</module>
   </modules>
 

@@ -236,7 +236,7 @@ A model that made none of the changes read them, up to commit `6f6493d2`. It ran
 | `CredentialsIT` | It follows the manual | A failed push's cell is now hidden from the status for everyone |
 | `ArchitectureTest` | As strict | Its exception for real clocks and threads moved from one class to another |
 | All other changed tests, and `scripts/test-plan.txt` | As strict | They have new cases, names or signatures, and the old assertions |
-| `trials/check` | Stricter | A run fails without evidence for a promise that it is meant to test. Its new exemptions are for its new callers |
+| `lab/check` | Stricter | A run fails without evidence for a promise that it is meant to test. Its new exemptions are for its new callers |
 
 ### Scripts that stand in for others
 

@@ -37,7 +37,7 @@ After an accepted loss, `tarn restore` also refused each of six tries with a new
 
 ## The runs
 
-The scripts are in `journal/trials/check/`, and run from a folder that holds `./tarn`. Each run had three regions on one machine of 32 cores, beside other runs and jobs that shared its disk.
+The scripts are in `lab/check/`, and run from a folder that holds `./tarn`. Each run had three regions on one machine of 32 cores, beside other runs and jobs that shared its disk.
 
 | Run | Command | Cores | Result |
 |---|---|--:|---|

@@ -1,6 +1,6 @@
 # W551: after an accepted loss, a feed counted its last batch twice
 
-**Found.** The [independent check](../independent-check.md) found it, with `trials/check/features.py --loss`. In 100 of 1,190 keys, the last messages before the lost period counted twice.
+**Found.** The [independent check](../independent-check.md) found it, with `lab/check/features.py --loss`. In 100 of 1,190 keys, the last messages before the lost period counted twice.
 
 **Cause.** A loss can take the note of the trimmed marks, and a checkpoint can have writes past the log's surviving end. Which of these the record shows was not proved.
 

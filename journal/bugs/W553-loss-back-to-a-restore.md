@@ -1,6 +1,6 @@
 # W553: after a loss that reached back to a restore, `ingest` counted the backup again
 
-**Found.** The [independent check](../independent-check.md) found it, with `trials/check/features.py --loss`. Of 1,175 keys, 1,174 were wrong.
+**Found.** The [independent check](../independent-check.md) found it, with `lab/check/features.py --loss`. Of 1,175 keys, 1,174 were wrong.
 
 **Cause.** A restore appends the backup's marks to the stream. The loss probably took that record and left the restored rows.
 

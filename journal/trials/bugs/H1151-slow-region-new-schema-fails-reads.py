@@ -4,7 +4,7 @@ From a checkout's root. Exits with 1 if shown, 0 if not, 2 if the set-up failed.
 CONTROL=1 adds no field. A second dataset, which never gets one, is read alongside. DELAY is the one-way delay in ms (900). RELEASE is another build's folder."""
 import collections, os, pathlib, types
 os.environ["TINY"] = "1"
-__file__ = str(pathlib.Path.cwd() / "journal/trials/check/run")
+__file__ = str(pathlib.Path.cwd() / "lab/check/run")
 exec(pathlib.Path(__file__).read_text().replace("sys.exit(main())", "pass").replace("1 if TINY else 4", "3"))
 TARN = pathlib.Path(os.environ.get("RELEASE", ".")).resolve() / "tarn"
 folder = pathlib.Path(tempfile.mkdtemp(prefix="slow-schema-"))

@@ -4,7 +4,7 @@ os.environ["TINY"] = "1"
 sys.path[:0] = ["../shared/bugs/lib", "../shared/bugs/writes"]
 import cluster
 check = types.ModuleType("check")
-check.__file__ = "journal/trials/check/run"
+check.__file__ = "lab/check/run"
 exec(pathlib.Path(check.__file__).read_text(), check.__dict__)
 check.TARN = cluster.TARN = pathlib.Path(os.environ.get("TARN", "tarn")).resolve()
 CONTROL, REGIONS = os.environ.get("CONTROL") == "1", check.REGIONS

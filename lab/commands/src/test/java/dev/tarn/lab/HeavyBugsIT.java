@@ -126,7 +126,7 @@ class HeavyBugsIT {
 
     /** Runs the independent check. No answer may be wrong, and these promises must hold. */
     private void check(List<String> promises, String... arguments) throws IOException, InterruptedException {
-        ProcessBuilder command = new ProcessBuilder("journal/trials/check/run").directory(ROOT.toFile());
+        ProcessBuilder command = new ProcessBuilder("lab/check/run").directory(ROOT.toFile());
         command.command().addAll(List.of(arguments));
         command.environment().put("TMPDIR", dir.toString());
         String report = run(command);

@@ -1,0 +1,164 @@
+package dev.tarn.e2e.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
+import dev.tarn.e2e.support.FedDataset;
+import dev.tarn.known.KnownBug;
+import dev.tarn.protocol.control.Partitions;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("long")
+class AwkwardRestoresIT extends FedDataset {
+    @Test
+    void aBackupThatIsCutShortOrHasNoRoomLeavesTheFeedsRunning() throws Exception {
+        String backup = backUp("no-room");
+        byte[] whole = Files.readAllBytes(Path.of(backup));
+        Path cut = Files.write(dir.resolve("cut.backup"), Arrays.copyOf(whole, whole.length - 20));
+
+        refusal("restore NAME --confirm " + cut);
+        tarn(add("second"));
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            List<PushJob> running = new ArrayList<>();
+            assertThatThrownBy(() -> {
+                        while (running.size() < 100) {
+                            running.add(TarnClient.await(PushJob.begin(client, name, AsOf.NOW, 0)));
+                        }
+                    })
+                    .hasMessageContaining("running or held");
+            assertThat(refusal("restore NAME --confirm " + backup)).contains("running or held");
+            running.forEach(job -> TarnClient.await(job.abort("To make room")));
+        }
+        tarn(add("third"));
+        assertThat(rows()).containsExactly("1=3");
+
+        tarn("restore NAME --confirm " + backup);
+        assertThat(rows()).containsExactly("1=1");
+    }
+
+    @Test
+    void aPushedBackupDropsNoLaterPatchUnasked() throws Exception {
+        create("patched-backup", "");
+        tarn(add("first"));
+        String before = cut();
+        String ofPatch = cut();
+        tarn(add("second"));
+        Path backup = dir.resolve("rows.backup");
+        tarn("export NAME " + backup);
+        tarn("push NAME --patch " + file("patch.csv", "id,n\n2,7\n") + " --confirm=missing-column --as-of " + ofPatch);
+
+        String push = "push NAME " + backup + " --as-of " + before;
+        assertThat(refusal(push)).contains("drop a patch", "--confirm=hidden-writes");
+        assertThat(rows()).containsExactlyInAnyOrder("1=2", "2=7");
+        tarn(push + " --confirm=hidden-writes");
+        assertThat(rows()).containsExactly("1=2");
+    }
+
+    @Test
+    void aBackupIsRestoredAfterAnAbortedCanaryOfIt() throws Exception {
+        create("tried-source", "--ttl 1d");
+        tarn(add("first"));
+        Path backup = dir.resolve("rows.backup");
+        tarn("export NAME " + backup);
+        create("tried", "--ttl 1d");
+        String push = tarn("push NAME --canary east " + backup).get("push").asText();
+        tarn("abort NAME --push " + push);
+
+        tarn("restore NAME --confirm " + backup);
+
+        assertThat(rows()).containsExactly("1=1");
+    }
+
+    @Test
+    void aDefinitionIsRestoredWithoutAHomeThatTheClusterLacks() throws Exception {
+        create("homeless", "--home east");
+        Path saved = dir.resolve("saved.txt");
+        tarn("dataset save " + saved + " NAME");
+        tarn("dataset delete NAME --confirm");
+        Files.writeString(saved, Files.readString(saved).replace("east", "north"));
+
+        assertThat(cluster.run("dataset", "restore", saved.toString()).stderr()).contains("--home REGION");
+        tarn("dataset restore " + saved);
+        tarn(add("first"));
+    }
+
+    @Test
+    void anAvroExportNamesTheTiesThatItWouldBreakOtherwise() throws Exception {
+        name = "tied";
+        tarn("dataset create NAME --key id --partitions 1 --order-by t --schema " + file("schema", """
+     {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"},
+       {"name": "n", "type": "long"}, {"name": "t", "type": "long", "tarn.ties": "n"}]}"""));
+        tarn("write NAME " + file("put.csv", "id,n,t\n1,8,5\n"));
+        tarn("export NAME " + dir.resolve("put.avro"));
+        tarn("write NAME --merge " + file("set.csv", "id,n,t\n1,0,5\n"));
+
+        assertThat(refusal("export NAME " + dir.resolve("set.avro"))).contains("ties", "--confirm=partial-export");
+    }
+
+    @Test
+    @KnownBug(value = "H1275", failsWith = "--leave-feeds")
+    void aGrownDatasetsBackupTakesRunningFeedsBack() throws Exception {
+        create("grown-fed", "--retire-after 2s");
+        tarn(add("first"));
+        tarn("dataset grow NAME --partitions 4");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            TarnClient.await(client.admin()
+                    .awaitState(state -> Partitions.count(state.getDatasetsOrThrow(name)) == 4, Duration.ofMinutes(2)));
+        }
+        long version =
+                tarn("export NAME " + dir.resolve("all.jsonl")).get("version").asLong();
+        StringBuilder parts = new StringBuilder();
+        for (int part = 1; part <= 4; part++) {
+            Path file = dir.resolve("rows-" + part + "-of-4.backup");
+            tarn("export NAME " + file + " --part " + part + "/4 --of-version " + version);
+            tarn(add("after-" + part));
+            parts.append(' ').append(file);
+        }
+
+        tarn("restore NAME --confirm" + parts);
+    }
+
+    @Test
+    void aFloatsExactSumGoesOnAfterARestore() throws Exception {
+        name = "float-sum";
+        String schema =
+                "{'type':'record','name':'R','fields':[{'name':'id','type':'long'},{'name':'f','type':'float'}]}";
+        tarn("dataset create NAME --key id --partitions 1 --schema " + file("schema", schema.replace('\'', '"')));
+        Path backup = dir.resolve("sum.backup");
+        tarn("write NAME --add f " + file("up.csv", "id,f\n1,16777216\n1,1\n"));
+        tarn("export NAME " + backup);
+        tarn("restore NAME --confirm " + backup);
+        tarn("write NAME --add f " + file("down.csv", "id,f\n1,-16777216\n"));
+
+        assertThat(rows()).containsExactly("{'id':1,'f':1.0}");
+    }
+
+    private String backUp(String dataset) throws Exception {
+        create(dataset, "");
+        tarn(add("first"));
+        String backup = dir.resolve("rows.backup").toString();
+        tarn("export NAME " + backup);
+        return backup;
+    }
+
+    private String add(String run) throws Exception {
+        return "write NAME " + file("hour.csv", "id,n\n1,1\n") + " --add n --feed hourly --run " + run;
+    }
+
+    private String cut() {
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            return TarnClient.await(Cut.take(client, name, Duration.ZERO)).text();
+        }
+    }
+}

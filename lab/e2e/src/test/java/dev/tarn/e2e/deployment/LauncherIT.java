@@ -1,0 +1,65 @@
+package dev.tarn.e2e.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import dev.tarn.local.Installation;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LauncherIT {
+    @TempDir
+    Path temp;
+
+    @Test
+    void runsWithoutSourcesThroughALinkFromAnyFolderAndLocale() throws IOException {
+        Path home = Files.createDirectory(temp.resolve("my tools"));
+        Files.copy(Installation.launcher(), home.resolve("tarn"), StandardCopyOption.COPY_ATTRIBUTES);
+        Files.createSymbolicLink(home.resolve("lib"), Installation.home().resolve("lib"));
+        Path link = Files.createSymbolicLink(temp.resolve("link"), Path.of("my tools/tarn"));
+
+        ProcessBuilder command =
+                new ProcessBuilder(link.toString(), "status", "--cluster", "größe.toml").directory(temp.toFile());
+        command.environment().put("LC_ALL", "C");
+        CommandResult expected = new CommandResult(1, "", "tarn: There is no cluster file at größe.toml\n");
+        assertThat(CommandRunner.run(command, "")).isEqualTo(expected);
+
+        command.environment().keySet().removeIf(variable -> variable.startsWith("LC_"));
+        command.environment().put("LANG", "xx_XX.UTF-8");
+        assertThat(CommandRunner.run(command, "")).isEqualTo(expected);
+    }
+
+    @Test
+    void aServerStartsFromTheInstallationsClassArchiveOrElseWithoutIt() throws IOException {
+        Path launcher = Files.copy(Installation.launcher(), temp.resolve("tarn"), StandardCopyOption.COPY_ATTRIBUTES);
+        Path lib = Files.createDirectory(temp.resolve("lib"));
+        for (Path file : MoreFiles.listFiles(Installation.home().resolve("lib"))) {
+            Files.createSymbolicLink(lib.resolve(file.getFileName()), file);
+        }
+        Files.deleteIfExists(lib.resolve("classes.jsa"));
+        Path damaged = Files.writeString(lib.resolve("classes.jsa"), "No archive");
+
+        ProcessBuilder command = new ProcessBuilder(launcher.toString(), "server", "--help");
+        command.environment().keySet().removeAll(Set.of("TARN_CROWDED", "TARN_CLASS_ARCHIVE"));
+        command.environment().put("TARN_JAVA_OPTS", "-Xmx64m -XX:+PrintCommandLineFlags");
+        CommandResult result = CommandRunner.run(command, "");
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stderr()).contains("-XX:SharedArchiveFile=" + damaged.toRealPath());
+    }
+
+    @Test
+    void theUsersJvmFlagsOverrideTheDefaults() {
+        ProcessBuilder command = CommandRunner.tarn("status", "--help");
+        command.environment().put("TARN_JAVA_OPTS", "-Xmx32m -XX:+UseParallelGC -XX:+PrintCommandLineFlags");
+        CommandResult result = CommandRunner.run(command, "");
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stderr()).contains("-XX:MaxHeapSize=33554432", "-XX:+UseParallelGC");
+    }
+}
