@@ -53,6 +53,7 @@
     <module>lab/simulation</module>
     <module>lab/commands</module>
     <module>lab/e2e</module>
+    <module>lab/check</module>
     <module>lab/runner</module>
   </modules>
 

@@ -1,3 +1,5 @@
+package dev.tarn.check;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.*;
 import java.nio.file.Files;

@@ -1,3 +1,5 @@
+package dev.tarn.check;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.*;

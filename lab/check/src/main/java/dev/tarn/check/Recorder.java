@@ -1,3 +1,5 @@
+package dev.tarn.check;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.*;
 import dev.tarn.embedded.*;
