@@ -79,6 +79,7 @@ public final class Check {
     final List<String> gaps = new ArrayList<>();
     /** The promises that the run is meant to test, until they have a verdict. */
     private final Set<Integer> untested = new TreeSet<>();
+
     private final Map<String, List<String>> examples = new TreeMap<>();
     private final Map<String, Integer> kinds = new HashMap<>();
     private final TreeMap<Long, Double> loads = new TreeMap<>();
@@ -87,16 +88,37 @@ public final class Check {
     final long start;
 
     /** From its start until every node was whole again. */
-    record Fault(String name, long begun, long ended, long healed, int region, String outage, Set<String> nodes, JsonNode event) {
-        boolean overlaps(History.Op op, long grace) { return op.ended >= begun && op.begun <= healed + grace; }
-        boolean has(String flag) { return event.path(flag).asBoolean(); }
+    record Fault(
+            String name,
+            long begun,
+            long ended,
+            long healed,
+            int region,
+            String outage,
+            Set<String> nodes,
+            JsonNode event) {
+        boolean overlaps(History.Op op, long grace) {
+            return op.ended >= begun && op.begun <= healed + grace;
+        }
+
+        boolean has(String flag) {
+            return event.path(flag).asBoolean();
+        }
+
         boolean paused(History.Op op) {
             return event.path("clients").path(0).asText().equals(History.REGIONS.get(op.recorder))
-                    || op.via != History.Via.JAVA && nodes.contains(History.REGIONS.get(op.region) + "-gateway-1") && viaGateway(op);
+                    || op.via != History.Via.JAVA
+                            && nodes.contains(History.REGIONS.get(op.region) + "-gateway-1")
+                            && viaGateway(op);
         }
     }
 
-    static boolean viaGateway(History.Op op) { return switch (op.via) { case HTTP, REDIS, POOL, AGAIN, IMPATIENT -> true; default -> false; }; }
+    static boolean viaGateway(History.Op op) {
+        return switch (op.via) {
+            case HTTP, REDIS, POOL, AGAIN, IMPATIENT -> true;
+            default -> false;
+        };
+    }
 
     Check(Path dir, List<JsonNode> events) throws IOException {
         this.dir = dir;
@@ -106,17 +128,44 @@ public final class Check {
         start = of("traffic").mapToLong(Check::at).findFirst().orElse(0);
         stalls = of("stall").toList();
         of("load").forEach(event -> loads.put(at(event), event.get("load").asDouble()));
-        of("fault").forEach(event -> faults.add(new Fault(event.get("fault").asText(), event.get("begun").asLong(), event.get("ended").asLong(),
-                of("unhealed").anyMatch(stuck -> at(stuck) > event.get("begun").asLong() && at(stuck) <= at(event)) ? Long.MAX_VALUE / 2 : at(event),
-                History.REGIONS.indexOf(event.path("region").asText()), event.path("outage").asText(),
-                event.get("nodes").valueStream().map(JsonNode::asText).collect(Collectors.toSet()), event)));
+        of("fault")
+                .forEach(event -> faults.add(new Fault(
+                        event.get("fault").asText(),
+                        event.get("begun").asLong(),
+                        event.get("ended").asLong(),
+                        of("unhealed")
+                                        .anyMatch(stuck ->
+                                                at(stuck) > event.get("begun").asLong() && at(stuck) <= at(event))
+                                ? Long.MAX_VALUE / 2
+                                : at(event),
+                        History.REGIONS.indexOf(event.path("region").asText()),
+                        event.path("outage").asText(),
+                        event.get("nodes").valueStream().map(JsonNode::asText).collect(Collectors.toSet()),
+                        event)));
     }
 
-    static long at(JsonNode event) { return event.get("at").asLong(); }
-    Stream<JsonNode> of(String type) { return events.stream().filter(event -> event.get("type").asText().equals(type)); }
-    List<Data.Spec> specs() { return setup.get("datasets").valueStream().map(name -> Data.named(name.asText())).toList(); }
-    String time(long at) { return "%.3f s".formatted((at - start) / 1e6); }
-    void figure(String name, long more) { figures.merge(name, more, Long::sum); }
+    static long at(JsonNode event) {
+        return event.get("at").asLong();
+    }
+
+    Stream<JsonNode> of(String type) {
+        return events.stream().filter(event -> event.get("type").asText().equals(type));
+    }
+
+    List<Data.Spec> specs() {
+        return setup.get("datasets")
+                .valueStream()
+                .map(name -> Data.named(name.asText()))
+                .toList();
+    }
+
+    String time(long at) {
+        return "%.3f s".formatted((at - start) / 1e6);
+    }
+
+    void figure(String name, long more) {
+        figures.merge(name, more, Long::sum);
+    }
 
     boolean steady(History.Op op) {
         for (Fault fault : faults) if (fault.overlaps(op, 10_000_000) && !fault.name.equals("step_clock")) return false;
@@ -125,43 +174,83 @@ public final class Check {
 
     /** For how long the op's own recorder didn't run. */
     long stalled(History.Op op) {
-        return stalls.stream().filter(stall -> stall.get("recorder").asInt() == op.recorder)
-                .mapToLong(stall -> Math.max(0, Math.min(at(stall), op.ended) - Math.max(stall.get("begun").asLong(), op.begun))).sum();
+        return stalls.stream()
+                .filter(stall -> stall.get("recorder").asInt() == op.recorder)
+                .mapToLong(stall -> Math.max(
+                        0,
+                        Math.min(at(stall), op.ended)
+                                - Math.max(stall.get("begun").asLong(), op.begun)))
+                .sum();
     }
 
     /** Keeps a few examples of each kind, for each fault. */
     void violation(int promise, String kind, long at, java.util.function.Supplier<String> detail) {
         broken[promise]++;
-        Fault last = faults.stream().filter(fault -> fault.begun <= at).reduce((a, b) -> b).orElse(null);
-        String when = last == null ? "before any fault" : "%s %s of %s".formatted(at <= last.ended ? "during" : at <= last.healed ? "healing from" : "after", last.name, time(last.begun));
+        Fault last = faults.stream()
+                .filter(fault -> fault.begun <= at)
+                .reduce((a, b) -> b)
+                .orElse(null);
+        String when = last == null
+                ? "before any fault"
+                : "%s %s of %s"
+                        .formatted(
+                                at <= last.ended ? "during" : at <= last.healed ? "healing from" : "after",
+                                last.name,
+                                time(last.begun));
         String group = "%2d %s; %s".formatted(promise, kind, when);
         if (kinds.merge(group, 1, Integer::sum) <= Integer.getInteger("examples", 2)) {
-            examples.computeIfAbsent(group, unused -> new ArrayList<>()).add("at %s, load %.0f: %s".formatted(time(at), loads.floorEntry(at) == null ? 0 : loads.floorEntry(at).getValue(), detail.get()));
+            examples.computeIfAbsent(group, unused -> new ArrayList<>())
+                    .add("at %s, load %.0f: %s"
+                            .formatted(
+                                    time(at),
+                                    loads.floorEntry(at) == null
+                                            ? 0
+                                            : loads.floorEntry(at).getValue(),
+                                    detail.get()));
         }
     }
 
     /** How many violations of this promise and kind the dataset has. */
     long count(int promise, Data.Spec spec, String kind) {
-        return kinds.entrySet().stream().filter(group -> group.getKey().startsWith("%2d %s: ".formatted(promise, spec.name())) && group.getKey().contains(kind)).mapToLong(Map.Entry::getValue).sum();
+        return kinds.entrySet().stream()
+                .filter(group -> group.getKey().startsWith("%2d %s: ".formatted(promise, spec.name()))
+                        && group.getKey().contains(kind))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     void cluster() {
         evidence[51] = evidence[52] = faults.size();
-        of("unhealed").forEach(event -> violation(51, "no recovery", at(event), () -> event.get("nodes").toString()));
-        of("unscanned").forEach(event -> violation(51, "a replica can't be read at the end", at(event), event::toString));
+        of("unhealed")
+                .forEach(event -> violation(
+                        51, "no recovery", at(event), () -> event.get("nodes").toString()));
+        of("unscanned")
+                .forEach(event -> violation(51, "a replica can't be read at the end", at(event), event::toString));
         of("exit").forEach(event -> violation(52, "a node ended by itself", at(event), event::toString));
         of("trouble").forEach(event -> violation(52, "a halt or an unexpected exception", at(event), event::toString));
-        of("recorder-error").map(event -> event.path("role").asText() + " " + event.get("text").asText()).distinct().limit(5).forEach(gaps::add);
-        of("metrics").forEach(event -> { evidence[38] += event.get("confirmed").asLong(); evidence[39] += event.get("cached").asLong(); });
+        of("recorder-error")
+                .map(event ->
+                        event.path("role").asText() + " " + event.get("text").asText())
+                .distinct()
+                .limit(5)
+                .forEach(gaps::add);
+        of("metrics").forEach(event -> {
+            evidence[38] += event.get("confirmed").asLong();
+            evidence[39] += event.get("cached").asLong();
+        });
         of("embedded").forEach(event -> evidence[40] += event.get("local").asLong());
         of("verify").forEach(event -> {
             evidence[8] += event.get("compared").asLong();
-            if (!event.get("differing").isEmpty()) violation(8, "verify finds a difference", at(event), event::toString);
+            if (!event.get("differing").isEmpty())
+                violation(8, "verify finds a difference", at(event), event::toString);
         });
-        of("log-start").filter(event -> event.has("lowestCut") && event.get("offset").asLong() > 0).forEach(event -> {
-            evidence[36]++;
-            if (event.get("offset").asLong() > event.get("lowestCut").asLong()) violation(36, "the log is trimmed past a kept version's cut", at(event), event::toString);
-        });
+        of("log-start")
+                .filter(event -> event.has("lowestCut") && event.get("offset").asLong() > 0)
+                .forEach(event -> {
+                    evidence[36]++;
+                    if (event.get("offset").asLong() > event.get("lowestCut").asLong())
+                        violation(36, "the log is trimmed past a kept version's cut", at(event), event::toString);
+                });
         of("cold").forEach(event -> evidence[204] += event.get("keys").asLong());
         of("command").forEach(event -> {
             evidence[88]++;
@@ -170,11 +259,18 @@ public final class Check {
         of("acted").forEach(event -> figure("commands: " + event.get("what").asText(), 1));
         for (Fault fault : faults) {
             if (fault.region < 0 || fault.has("drain")) continue;
-            Stream.concat(of("acted"), of("failed")).filter(step -> step.get("recorder").asInt() != fault.region && step.get("what").asText().matches("begin|rows|hold|commit|release")).forEach(step -> {
-                long begun = step.get("begun").asLong();
-                if (begun > fault.begun && at(step) < fault.ended && step.has("version") && step.get("what").asText().matches("commit|release")) evidence[35]++;
-                if (at(step) > fault.ended && Math.max(begun, fault.begun) < fault.ended - 25_000_000) violation(35, "a push waits for the region's return", begun, step::toString);
-            });
+            Stream.concat(of("acted"), of("failed"))
+                    .filter(step -> step.get("recorder").asInt() != fault.region
+                            && step.get("what").asText().matches("begin|rows|hold|commit|release"))
+                    .forEach(step -> {
+                        long begun = step.get("begun").asLong();
+                        if (begun > fault.begun
+                                && at(step) < fault.ended
+                                && step.has("version")
+                                && step.get("what").asText().matches("commit|release")) evidence[35]++;
+                        if (at(step) > fault.ended && Math.max(begun, fault.begun) < fault.ended - 25_000_000)
+                            violation(35, "a push waits for the region's return", begun, step::toString);
+                    });
         }
         faults.forEach(fault -> figure("faults: " + fault.name, 1));
     }
@@ -186,25 +282,39 @@ public final class Check {
         });
         gaps.forEach(gap -> System.out.println("The record is incomplete: " + gap));
         Map<String, List<String>> groups = new TreeMap<>();
-        figures.forEach((name, count) -> groups.computeIfAbsent(name.split(": ")[0], unused -> new ArrayList<>()).add("%s %,d".formatted(name.split(": ")[1], count)));
+        figures.forEach((name, count) -> groups.computeIfAbsent(name.split(": ")[0], unused -> new ArrayList<>())
+                .add("%s %,d".formatted(name.split(": ")[1], count)));
         groups.forEach((group, counts) -> System.out.println(group + ": " + String.join(", ", counts)));
-        DoubleSummaryStatistics load = loads.tailMap(start).values().stream().mapToDouble(x -> x).summaryStatistics();
-        System.out.printf("traffic for %s; load average %.0f, at most %.0f, on %d cores%n", time(of("quiet").mapToLong(Check::at).findFirst().orElse(loads.lastKey())),
-                load.getAverage(), load.getMax(), Runtime.getRuntime().availableProcessors());
+        DoubleSummaryStatistics load =
+                loads.tailMap(start).values().stream().mapToDouble(x -> x).summaryStatistics();
+        System.out.printf(
+                "traffic for %s; load average %.0f, at most %.0f, on %d cores%n",
+                time(of("quiet").mapToLong(Check::at).findFirst().orElse(loads.lastKey())),
+                load.getAverage(),
+                load.getMax(),
+                Runtime.getRuntime().availableProcessors());
         PROMISES.lines().map(line -> line.split("\\|")).forEach(promise -> {
             int number = Integer.parseInt(promise[0]);
-            String verdict = broken[number] > 0 ? "BROKEN %,d".formatted(broken[number]) : implicated[number] > 0 ? "IMPLICATED %,d".formatted(implicated[number])
-                    : evidence[number] < Long.parseLong(promise[1]) ? "UNTESTED" : "held";
+            String verdict = broken[number] > 0
+                    ? "BROKEN %,d".formatted(broken[number])
+                    : implicated[number] > 0
+                            ? "IMPLICATED %,d".formatted(implicated[number])
+                            : evidence[number] < Long.parseLong(promise[1]) ? "UNTESTED" : "held";
             System.out.printf("%3d %-28s %-18s %,12d %s%n", number, promise[2], verdict, evidence[number], promise[3]);
             if (!verdict.equals("UNTESTED")) untested.remove(number);
         });
-        if (!untested.isEmpty()) System.out.println("The run is meant to test " + untested + ", but has too little evidence. It was too short, or the recorder is at fault.");
+        if (!untested.isEmpty())
+            System.out.println("The run is meant to test " + untested
+                    + ", but has too little evidence. It was too short, or the recorder is at fault.");
         return examples.isEmpty();
     }
 
     public static void main(String[] args) throws IOException {
         // The JVM's own status would be 1, which stands for a violation.
-        Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> { failure.printStackTrace(); System.exit(2); });
+        Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
+            failure.printStackTrace();
+            System.exit(2);
+        });
         Path dir = Path.of(args[0]);
         Check check = new Check(dir, History.events(dir));
         check.cluster();

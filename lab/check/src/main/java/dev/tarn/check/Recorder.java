@@ -40,6 +40,7 @@ public final class Recorder {
     private final Map<History.Op, Data.Spec> open = new ConcurrentHashMap<>();
     /** Keys with a delete that has no id and no known outcome. The log can't tell two of those apart. */
     private final Set<Integer> deleting = ConcurrentHashMap.newKeySet();
+
     private final ScheduledExecutorService later = Executors.newScheduledThreadPool(1);
     private final Semaphore asyncWrites = new Semaphore(6000), asyncReads = new Semaphore(3000);
     private final Semaphore[] gatewayRoom = {new Semaphore(5), new Semaphore(5), new Semaphore(5)};
@@ -58,13 +59,19 @@ public final class Recorder {
         name = History.REGIONS.get(region);
         setup = History.JSON.readTree(dir.resolve("history/setup.json").toFile());
         secure = setup.get("secure").asBoolean();
-        specs = setup.get("datasets").valueStream().map(dataset -> Data.named(dataset.asText())).toList();
-        for (Data.Spec spec : specs) files.put(spec, new History.Out(dir.resolve("history/" + spec.name() + "." + name)));
+        specs = setup.get("datasets")
+                .valueStream()
+                .map(dataset -> Data.named(dataset.asText()))
+                .toList();
+        for (Data.Spec spec : specs)
+            files.put(spec, new History.Out(dir.resolve("history/" + spec.name() + "." + name)));
         events = new PrintStream(dir.resolve("history/" + name + ".jsonl").toFile());
         client = TarnClient.connect(dir.resolve("cluster.toml"), name);
         cache = client.newCache(32 << 20, Duration.ofSeconds(3));
         transport = new NettyTransport(ClusterFile.read(dir.resolve("cluster.toml")), 1);
-        mail = new DatagramSocket(setup.get("mail").asInt() + region, InetAddress.getByName(setup.get("net").asText() + ".0.1"));
+        mail = new DatagramSocket(
+                setup.get("mail").asInt() + region,
+                InetAddress.getByName(setup.get("net").asText() + ".0.1"));
     }
 
     public static void main(String[] args) throws Exception {
@@ -86,8 +93,14 @@ public final class Recorder {
 
     private void create() {
         for (Data.Spec spec : specs) {
-            DatasetSpec.Builder wanted = DatasetSpec.newBuilder().setName(spec.name()).setPartitions(spec.partitions()).setTtlMs(spec.ttlMs())
-                    .setCheckpointMs(spec.checkpointMs()).setKeep(spec.keep()).setOrderBy(spec.ordered() ? "ord" : "").setPlacingColumns(spec.placed() ? 1 : 0)
+            DatasetSpec.Builder wanted = DatasetSpec.newBuilder()
+                    .setName(spec.name())
+                    .setPartitions(spec.partitions())
+                    .setTtlMs(spec.ttlMs())
+                    .setCheckpointMs(spec.checkpointMs())
+                    .setKeep(spec.keep())
+                    .setOrderBy(spec.ordered() ? "ord" : "")
+                    .setPlacingColumns(spec.placed() ? 1 : 0)
                     .addAllKeyColumns(spec.bytes() ? List.of() : spec.placed() ? List.of("p", "i") : List.of("k"));
             TarnClient.await(client.admin().createDataset(wanted.build(), spec.bytes() ? null : spec.schema(1)));
         }
@@ -105,16 +118,27 @@ public final class Recorder {
         });
         loop("state", 1000, random -> {
             Map<String, String> active = new HashMap<>();
-            client.admin().state().getRegionsMap().forEach((region, state) -> active.put(region, state.getController()));
-            Files.move(Files.write(dir.resolve(name + ".new"), History.JSON.writeValueAsBytes(active)), dir.resolve(name + ".active"), StandardCopyOption.ATOMIC_MOVE);
+            client.admin()
+                    .state()
+                    .getRegionsMap()
+                    .forEach((region, state) -> active.put(region, state.getController()));
+            Files.move(
+                    Files.write(dir.resolve(name + ".new"), History.JSON.writeValueAsBytes(active)),
+                    dir.resolve(name + ".active"),
+                    StandardCopyOption.ATOMIC_MOVE);
         });
         loop("writer", 20, this::writeSome);
         double slower = 1 / Math.min(1, setup.get("rate").asDouble());
         loop("reader", (int) (10 * slower), this::readSome);
         loop("mail", 0, random -> receive());
         for (int i = 0; i < 12; i++) loop("user", (int) (60 * slower), this::visit);
-        for (int i = 0; i < 6; i++) loop("guest", (int) (30 * slower), random -> read(weighted(random, Data.Spec::readWeight), null, null, random));
-        for (int i = 0; i < 2; i++) loop("poster", (int) (150 * slower), random -> post(weighted(random, Data.Spec::writes), random));
+        for (int i = 0; i < 6; i++)
+            loop(
+                    "guest",
+                    (int) (30 * slower),
+                    random -> read(weighted(random, Data.Spec::readWeight), null, null, random));
+        for (int i = 0; i < 2; i++)
+            loop("poster", (int) (150 * slower), random -> post(weighted(random, Data.Spec::writes), random));
         for (int i = 0; i < 2; i++) loop("redis", 500, random -> useRedis(1, random));
         loop("scanner", (int) (400 * slower), this::scanOne);
         loop("newcomer", 4000, this::arrive);
@@ -122,12 +146,19 @@ public final class Recorder {
         loop("spoilt", 1000, this::writeSpoilt);
         if (region == 0) loop("schemas", 4000, random -> operator.evolve(specs.get(random.nextInt(specs.size()))));
         loop("verifier", 8000, random -> operator.verify(specs.get(random.nextInt(specs.size())), false));
-        for (Data.Spec spec : specs) if (!spec.placed() && spec.index() % 3 == region) loop("embedded", 0, random -> embed(spec, random));
+        for (Data.Spec spec : specs)
+            if (!spec.placed() && spec.index() % 3 == region) loop("embedded", 0, random -> embed(spec, random));
         for (JsonNode caller : setup.get("callers")) {
             switch (caller.asText()) {
-                case "impatient" -> { for (int i = 0; i < 3; i++) loop("impatient", 300, this::writeImpatiently); }
-                case "pooled" -> { for (int i = 0; i < 2; i++) loop("pool", 500, random -> useRedis(3, random)); }
-                case "closing" -> { for (int i = 0; i < 4; i++) loop("closing", 100, this::closeSequence); }
+                case "impatient" -> {
+                    for (int i = 0; i < 3; i++) loop("impatient", 300, this::writeImpatiently);
+                }
+                case "pooled" -> {
+                    for (int i = 0; i < 2; i++) loop("pool", 500, random -> useRedis(3, random));
+                }
+                case "closing" -> {
+                    for (int i = 0; i < 4; i++) loop("closing", 100, this::closeSequence);
+                }
                 default -> throw new IllegalArgumentException(caller.asText());
             }
         }
@@ -143,7 +174,8 @@ public final class Recorder {
     private void quiet() throws Exception {
         writing = false;
         operating.join(150_000);
-        for (int i = 0; i < 700 && open.keySet().stream().anyMatch(op -> op instanceof History.Write); i++) Thread.sleep(100);
+        for (int i = 0; i < 700 && open.keySet().stream().anyMatch(op -> op instanceof History.Write); i++)
+            Thread.sleep(100);
     }
 
     private void end() throws Exception {
@@ -154,8 +186,21 @@ public final class Recorder {
             op.error = "NEVER_ENDED";
             finish(spec, op);
         });
-        client.metrics().forEach((dataset, metrics) -> event("metrics", "dataset", dataset, "confirmed", metrics.confirmedKeys(), "cached", metrics.cachedKeys()));
-        copies.forEach((spec, copy) -> event("embedded", "dataset", spec.name(), "local", copy.reader.status().localReads()));
+        client.metrics()
+                .forEach((dataset, metrics) -> event(
+                        "metrics",
+                        "dataset",
+                        dataset,
+                        "confirmed",
+                        metrics.confirmedKeys(),
+                        "cached",
+                        metrics.cachedKeys()));
+        copies.forEach((spec, copy) -> event(
+                "embedded",
+                "dataset",
+                spec.name(),
+                "local",
+                copy.reader.status().localReads()));
         writeOut();
         for (History.Out file : files.values()) file.close();
     }
@@ -167,22 +212,40 @@ public final class Recorder {
         long sharedId = 0, wallMs = System.currentTimeMillis();
         boolean ids = spec.ids() && !plain && random.nextInt(4) > 0;
         while (changes.size() < count) {
-            int key = among == null ? spec.pick(random) : among[random.nextInt(among.length)], choice = random.nextInt(100);
+            int key = among == null ? spec.pick(random) : among[random.nextInt(among.length)],
+                    choice = random.nextInt(100);
             Data.Kind kind = switch (spec.mix()) {
                 case PUTS -> choice < 85 ? Data.Kind.PUT : Data.Kind.DELETE;
                 case SUMS -> choice < 70 ? Data.Kind.ADD : Data.Kind.APPEND;
-                case MERGES -> choice < 8 ? Data.Kind.PUT : choice < 14 ? Data.Kind.DELETE : choice < 35 || plain ? Data.Kind.SET : choice < 75 ? Data.Kind.ADD : Data.Kind.APPEND;
+                case MERGES ->
+                    choice < 8
+                            ? Data.Kind.PUT
+                            : choice < 14
+                                    ? Data.Kind.DELETE
+                                    : choice < 35 || plain
+                                            ? Data.Kind.SET
+                                            : choice < 75 ? Data.Kind.ADD : Data.Kind.APPEND;
             };
             // A third of the keys never get a put or a delete, so their pushed rows stay beneath.
-            if (spec.mix() == Data.Mix.MERGES && key / 3 % 3 == 1 && kind.compareTo(Data.Kind.SET) < 0) kind = Data.Kind.SET;
-            if (kind == Data.Kind.DELETE && !ids && (plain && spec.ordered() || key % 3 != region || !deleting.add(key * 8 + spec.index()))) kind = Data.Kind.PUT;
+            if (spec.mix() == Data.Mix.MERGES && key / 3 % 3 == 1 && kind.compareTo(Data.Kind.SET) < 0)
+                kind = Data.Kind.SET;
+            if (kind == Data.Kind.DELETE
+                    && !ids
+                    && (plain && spec.ordered() || key % 3 != region || !deleting.add(key * 8 + spec.index())))
+                kind = Data.Kind.PUT;
             long number = numbers.incrementAndGet() * 4 + region;
             // Some writes share an id, which makes a repeat only of those with the same key.
             if (sharedId == 0) sharedId = number;
             long id = !ids ? 0 : kind != Data.Kind.DELETE && random.nextInt(4) == 0 ? sharedId : number;
             boolean merges = kind == Data.Kind.ADD || kind == Data.Kind.APPEND;
-            changes.add(new Data.Change(number, key, kind, id, spec.ordered() && !merges ? wallMs / 100 - random.nextInt(random.nextBoolean() ? 3 : 600) : 0,
-                    merges && random.nextBoolean() ? wallMs - random.nextInt(20_000) : 0, Data.crc(Data.pad(spec, number))));
+            changes.add(new Data.Change(
+                    number,
+                    key,
+                    kind,
+                    id,
+                    spec.ordered() && !merges ? wallMs / 100 - random.nextInt(random.nextBoolean() ? 3 : 600) : 0,
+                    merges && random.nextBoolean() ? wallMs - random.nextInt(20_000) : 0,
+                    Data.crc(Data.pad(spec, number))));
         }
         return changes;
     }
@@ -195,20 +258,40 @@ public final class Recorder {
         for (Data.Spec spec : specs) {
             int count = (int) (spec.writes() * setup.get("rate").asDouble() * seconds + random.nextDouble());
             if (writing && count > 0 && asyncWrites.tryAcquire()) {
-                writeJava(spec, changes(spec, count, null, false, random), History.Via.JAVA, null, null, 0).thenRun(asyncWrites::release);
+                writeJava(spec, changes(spec, count, null, false, random), History.Via.JAVA, null, null, 0)
+                        .thenRun(asyncWrites::release);
             }
         }
     }
 
-    private CompletableFuture<Void> writeJava(Data.Spec spec, List<Data.Change> changes, History.Via via, User user, Session session, int tries) {
+    private CompletableFuture<Void> writeJava(
+            Data.Spec spec, List<Data.Change> changes, History.Via via, User user, Session session, int tries) {
         History.Write write = begin(spec, new History.Write(), via, user, region, changes);
         CompletableFuture<WriteResult> result = spec.bytes()
-                ? client.raw(spec.name()).writeAsync(changes.stream().map(change -> change.kind() == Data.Kind.PUT
-                        ? Write.put(spec.keyBytes(change.key()), change.row(spec).encode()) : Write.delete(spec.keyBytes(change.key()))).toList(), session)
-                : client.records(spec.name()).writeAsync(changes.stream().map(change -> recordWrite(spec, change)).toList(), session);
+                ? client.raw(spec.name())
+                        .writeAsync(
+                                changes.stream()
+                                        .map(change -> change.kind() == Data.Kind.PUT
+                                                ? Write.put(
+                                                        spec.keyBytes(change.key()),
+                                                        change.row(spec).encode())
+                                                : Write.delete(spec.keyBytes(change.key())))
+                                        .toList(),
+                                session)
+                : client.records(spec.name())
+                        .writeAsync(
+                                changes.stream()
+                                        .map(change -> recordWrite(spec, change))
+                                        .toList(),
+                                session);
         return result.handle((done, failure) -> {
-            write.all(failure != null ? History.Outcome.UNKNOWN : History.Outcome.valueOf(done.outcome().name()));
-            for (int i = 0; failure == null && i < done.outcomes().size(); i++) write.outcomes[i] = History.Outcome.valueOf(done.outcomes().get(i).name());
+            write.all(
+                    failure != null
+                            ? History.Outcome.UNKNOWN
+                            : History.Outcome.valueOf(done.outcome().name()));
+            for (int i = 0; failure == null && i < done.outcomes().size(); i++)
+                write.outcomes[i] =
+                        History.Outcome.valueOf(done.outcomes().get(i).name());
             write.error = failure != null ? "THROWN: " + failure : done.saved() ? "" : describe(done.failure());
             written(spec, write, tries);
             return null;
@@ -216,17 +299,29 @@ public final class Recorder {
     }
 
     private List<Data.Change> puts(Data.Spec spec, int count, int[] among, Random random) {
-        return IntStream.range(0, count).mapToObj(i -> {
-            long number = numbers.incrementAndGet() * 4 + region;
-            return new Data.Change(number, among[random.nextInt(among.length)], Data.Kind.PUT, 0, spec.ordered() ? System.currentTimeMillis() / 100 : 0, 0, Data.crc(Data.pad(spec, number)));
-        }).toList();
+        return IntStream.range(0, count)
+                .mapToObj(i -> {
+                    long number = numbers.incrementAndGet() * 4 + region;
+                    return new Data.Change(
+                            number,
+                            among[random.nextInt(among.length)],
+                            Data.Kind.PUT,
+                            0,
+                            spec.ordered() ? System.currentTimeMillis() / 100 : 0,
+                            0,
+                            Data.crc(Data.pad(spec, number)));
+                })
+                .toList();
     }
 
-    private static Write rawPut(Data.Spec spec, Data.Change change) { return Write.put(spec.keyBytes(change.key()), change.row(spec).encode()); }
+    private static Write rawPut(Data.Spec spec, Data.Change change) {
+        return Write.put(spec.keyBytes(change.key()), change.row(spec).encode());
+    }
 
     private void note(Data.Spec spec, History.Write write, WriteResult done) {
         write.all(History.Outcome.valueOf(done.outcome().name()));
-        for (int i = 0; i < Math.min(done.outcomes().size(), write.outcomes.length); i++) write.outcomes[i] = History.Outcome.valueOf(done.outcomes().get(i).name());
+        for (int i = 0; i < Math.min(done.outcomes().size(), write.outcomes.length); i++)
+            write.outcomes[i] = History.Outcome.valueOf(done.outcomes().get(i).name());
         write.error = done.saved() ? "" : describe(done.failure());
         finish(spec, write);
     }
@@ -239,8 +334,17 @@ public final class Recorder {
         List<CompletableFuture<Void>> batches = new ArrayList<>();
         try (WriteSequence sequence = client.raw(spec.name()).sequence()) {
             for (int i = 0; i < 60 && writing; i++, Thread.sleep(random.nextInt(400))) {
-                History.Write write = begin(spec, new History.Write(), History.Via.SEQUENCE, user, region, puts(spec, 1 + random.nextInt(4), user.keys, random));
-                batches.add(sequence.writeAsync(dataset -> write.changes.stream().map(change -> rawPut(spec, change)).toList()).thenAccept(done -> note(spec, write, done)));
+                History.Write write = begin(
+                        spec,
+                        new History.Write(),
+                        History.Via.SEQUENCE,
+                        user,
+                        region,
+                        puts(spec, 1 + random.nextInt(4), user.keys, random));
+                batches.add(sequence.writeAsync(dataset -> write.changes.stream()
+                                .map(change -> rawPut(spec, change))
+                                .toList())
+                        .thenAccept(done -> note(spec, write, done)));
             }
             CompletableFuture.allOf(batches.toArray(CompletableFuture[]::new)).get(80, TimeUnit.SECONDS);
         }
@@ -257,13 +361,19 @@ public final class Recorder {
             for (History.Via via : List.of(History.Via.SEQUENCE, History.Via.CLOSED)) {
                 last.get(80, TimeUnit.SECONDS);
                 if (via == History.Via.CLOSED) Thread.sleep(random.nextInt(3000));
-                History.Write write = begin(spec, new History.Write(), via, user, region, puts(spec, 8, user.keys, random));
-                last = sequence.writeAsync(dataset -> write.changes.stream().map(change -> rawPut(spec, change)).toList()).thenAccept(done -> note(spec, write, done));
+                History.Write write =
+                        begin(spec, new History.Write(), via, user, region, puts(spec, 8, user.keys, random));
+                last = sequence.writeAsync(dataset -> write.changes.stream()
+                                .map(change -> rawPut(spec, change))
+                                .toList())
+                        .thenAccept(done -> note(spec, write, done));
             }
             Thread.sleep(random.nextInt(20));
         }
         last.get(80, TimeUnit.SECONDS);
-        if (writing) writeJava(spec, puts(spec, 8, user.keys, random), History.Via.JAVA, user, new Session(), 0).get(80, TimeUnit.SECONDS);
+        if (writing)
+            writeJava(spec, puts(spec, 8, user.keys, random), History.Via.JAVA, user, new Session(), 0)
+                    .get(80, TimeUnit.SECONDS);
     }
 
     /** An HTTP request or a Redis pipeline with an ordinary timeout. After that, its caller hangs up and writes the same keys through another gateway. */
@@ -274,13 +384,29 @@ public final class Recorder {
         int timeoutMs = 250 << random.nextInt(4);
         History.Write write = null;
         try (Gateway gateway = new Gateway(this, region, redis)) {
-            write = begin(spec, new History.Write(), History.Via.IMPATIENT, null, region, puts(spec, 1 + random.nextInt(12), keys(spec, random), random));
+            write = begin(
+                    spec,
+                    new History.Write(),
+                    History.Via.IMPATIENT,
+                    null,
+                    region,
+                    puts(spec, 1 + random.nextInt(12), keys(spec, random), random));
             write.all(History.Outcome.UNKNOWN);
             if (redis) {
                 for (Data.Change change : write.changes) gateway.send(redisWords(spec, change));
                 for (int i = 0; i < write.outcomes.length; i++) noteRedis(write, i, gateway.reply(timeoutMs));
             } else {
-                noteHttp(write, gateway.post(spec, "write", Map.of("writes", write.changes.stream().map(change -> Gateway.json(spec, change)).toList()), timeoutMs));
+                noteHttp(
+                        write,
+                        gateway.post(
+                                spec,
+                                "write",
+                                Map.of(
+                                        "writes",
+                                        write.changes.stream()
+                                                .map(change -> Gateway.json(spec, change))
+                                                .toList()),
+                                timeoutMs));
             }
         } catch (IOException e) {
             if (write == null) return;
@@ -296,7 +422,10 @@ public final class Recorder {
     }
 
     private static void noteHttp(History.Write write, Gateway.Reply reply) {
-        write.all(reply.status() == 200 ? History.Outcome.SAVED : reply.status() < 500 ? History.Outcome.REFUSED : History.Outcome.UNKNOWN);
+        write.all(
+                reply.status() == 200
+                        ? History.Outcome.SAVED
+                        : reply.status() < 500 ? History.Outcome.REFUSED : History.Outcome.UNKNOWN);
         if (reply.status() != 200) write.error = reply.error();
     }
 
@@ -304,13 +433,17 @@ public final class Recorder {
         write.outcomes[index] = History.Outcome.SAVED;
         if (reply instanceof Gateway.Refusal refusal) {
             write.error = refusal.text().replaceFirst(" ", ": ");
-            write.outcomes[index] = write.error.startsWith("OUTCOME_UNKNOWN") ? History.Outcome.UNKNOWN : History.Outcome.REFUSED;
+            write.outcomes[index] =
+                    write.error.startsWith("OUTCOME_UNKNOWN") ? History.Outcome.UNKNOWN : History.Outcome.REFUSED;
         }
     }
 
     private static Object[] redisWords(Data.Spec spec, Data.Change change) throws IOException {
-        List<Object> words = new ArrayList<>(List.of(change.kind() == Data.Kind.PUT ? "SET" : change.kind() == Data.Kind.SET ? "HSET" : "DEL", spec.name() + ":" + spec.keyText(change.key())));
-        if (change.kind() == Data.Kind.PUT) words.add(spec.bytes() ? change.row(spec).encode() : History.JSON.writeValueAsBytes(change.fields(spec)));
+        List<Object> words = new ArrayList<>(List.of(
+                change.kind() == Data.Kind.PUT ? "SET" : change.kind() == Data.Kind.SET ? "HSET" : "DEL",
+                spec.name() + ":" + spec.keyText(change.key())));
+        if (change.kind() == Data.Kind.PUT)
+            words.add(spec.bytes() ? change.row(spec).encode() : History.JSON.writeValueAsBytes(change.fields(spec)));
         else change.fields(spec).forEach((field, value) -> words.addAll(List.of(field, value)));
         return words.toArray();
     }
@@ -319,9 +452,12 @@ public final class Recorder {
     private void writeSpoilt(Random random) throws Exception {
         Data.Spec spec = specs.get(random.nextInt(specs.size()));
         if (!writing) return;
-        History.Write write = begin(spec, new History.Write(), History.Via.SPOILT, null, region, puts(spec, 3, keys(spec, random), random));
+        History.Write write = begin(
+                spec, new History.Write(), History.Via.SPOILT, null, region, puts(spec, 3, keys(spec, random), random));
         boolean windowed = spec.bytes() || random.nextBoolean();
-        List<Write> writes = new ArrayList<>(write.changes.stream().map(change -> windowed ? rawPut(spec, change).within(1000, 2000) : rawPut(spec, change)).toList());
+        List<Write> writes = new ArrayList<>(write.changes.stream()
+                .map(change -> windowed ? rawPut(spec, change).within(1000, 2000) : rawPut(spec, change))
+                .toList());
         if (!windowed) writes.add(Write.put(spec.keyBytes(0), new byte[] {1, 2}));
         note(spec, write, client.raw(spec.name()).writeAsync(writes).get(80, TimeUnit.SECONDS));
     }
@@ -332,7 +468,9 @@ public final class Recorder {
             case PUT -> RecordWrite.put(key, change.fields(spec));
             case DELETE -> spec.ordered() ? RecordWrite.delete(key, change.ord()) : RecordWrite.delete(key);
             case SET -> RecordWrite.set(key, change.fields(spec));
-            case ADD -> RecordWrite.add(key, Map.of("n", change.number(), "f", (Double) change.fields(spec).get("f")));
+            case ADD ->
+                RecordWrite.add(key, Map.of("n", change.number(), "f", (Double)
+                        change.fields(spec).get("f")));
             case APPEND -> RecordWrite.append(key, Map.of("items", List.of(change.number())), change.keepLast());
         };
         if (change.eventMs() != 0) write = write.at(Instant.ofEpochMilli(change.eventMs()));
@@ -344,37 +482,57 @@ public final class Recorder {
         finish(spec, write);
         for (int i = 0; i < write.outcomes.length; i++) {
             Data.Change change = write.changes.get(i);
-            if (change.kind() == Data.Kind.DELETE && change.id() == 0 && write.outcomes[i] != History.Outcome.UNKNOWN) deleting.remove(change.key() * 8 + spec.index());
+            if (change.kind() == Data.Kind.DELETE && change.id() == 0 && write.outcomes[i] != History.Outcome.UNKNOWN)
+                deleting.remove(change.key() * 8 + spec.index());
         }
         Random random = ThreadLocalRandom.current();
         boolean failed = !write.error.isEmpty();
         if (write.changes.getFirst().id() != 0 && tries < 3 && (failed || random.nextInt(12) == 0)) {
-            later.schedule(() -> {
-                if (!writing) return;
-                int other = ThreadLocalRandom.current().nextInt(6);
-                if (other < 3) Thread.startVirtualThread(() -> { writeHttp(spec, write.changes, History.Via.AGAIN, null, other, tries + 1); disconnect(other); });
-                else writeJava(spec, write.changes, History.Via.AGAIN, null, null, tries + 1);
-            }, random.nextInt(failed ? 8000 : 100_000), TimeUnit.MILLISECONDS);
+            later.schedule(
+                    () -> {
+                        if (!writing) return;
+                        int other = ThreadLocalRandom.current().nextInt(6);
+                        if (other < 3)
+                            Thread.startVirtualThread(() -> {
+                                writeHttp(spec, write.changes, History.Via.AGAIN, null, other, tries + 1);
+                                disconnect(other);
+                            });
+                        else writeJava(spec, write.changes, History.Via.AGAIN, null, null, tries + 1);
+                    },
+                    random.nextInt(failed ? 8000 : 100_000),
+                    TimeUnit.MILLISECONDS);
         }
     }
 
     private void post(Data.Spec spec, Random random) {
-        if (writing) writeHttp(spec, changes(spec, 1 + random.nextInt(spec.bytes() ? 1 : 20), null, false, random), History.Via.HTTP, null, region, 0);
+        if (writing)
+            writeHttp(
+                    spec,
+                    changes(spec, 1 + random.nextInt(spec.bytes() ? 1 : 20), null, false, random),
+                    History.Via.HTTP,
+                    null,
+                    region,
+                    0);
     }
 
     private void writeHttp(Data.Spec spec, List<Data.Change> changes, History.Via via, User user, int at, int tries) {
         Gateway gateway = connect(at);
         if (gateway == null) {
-            for (Data.Change change : changes) if (change.kind() == Data.Kind.DELETE && change.id() == 0) deleting.remove(change.key() * 8 + spec.index());
+            for (Data.Change change : changes)
+                if (change.kind() == Data.Kind.DELETE && change.id() == 0)
+                    deleting.remove(change.key() * 8 + spec.index());
             return;
         }
         History.Write write = begin(spec, new History.Write(), via, user, at, changes);
-        Map<String, Object> request = new HashMap<>(Map.of("writes", changes.stream().map(change -> Gateway.json(spec, change)).toList()));
+        Map<String, Object> request = new HashMap<>(Map.of(
+                "writes",
+                changes.stream().map(change -> Gateway.json(spec, change)).toList()));
         if (user != null) request.put("session", user.token);
         try {
             Gateway.Reply reply = gateway.post(spec, "write", request, 60_000);
             noteHttp(write, reply);
-            if (reply.status() == 200 && user != null) user.token = reply.body().get("session").asText();
+            if (reply.status() == 200 && user != null)
+                user.token = reply.body().get("session").asText();
         } catch (IOException e) {
             write.all(History.Outcome.UNKNOWN);
             write.error = "CONNECTION: " + e;
@@ -406,7 +564,8 @@ public final class Recorder {
 
     private int[] keys(Data.Spec spec, Random random) {
         int prefix = spec.pick(random) / 8 * 8;
-        if (spec.placed() && random.nextBoolean()) return IntStream.range(prefix, prefix + 8).toArray();
+        if (spec.placed() && random.nextBoolean())
+            return IntStream.range(prefix, prefix + 8).toArray();
         int count = random.nextInt(5) == 0 ? 1 : 2 + random.nextInt(spec.placed() ? 60 : spec.bytes() ? 24 : 14);
         return IntStream.range(0, count).map(i -> spec.pick(random)).toArray();
     }
@@ -419,12 +578,16 @@ public final class Recorder {
             read.keys(keys(spec, random));
             if (random.nextInt(10) == 0) read.timeoutMs = 2 + random.nextInt(200);
             read.heldPush = random.nextBoolean() ? held.getOrDefault(spec, 0L) : 0;
-            client.raw(spec.name()).getAllAsync(Arrays.stream(read.keys).mapToObj(spec::keyBytes).toList(),
-                    new ReadOptions(null, Duration.ofMillis(read.timeoutMs), null, read.heldPush)).whenComplete((result, failure) -> {
-                asyncReads.release();
-                if (failure == null) take(read, result); else read.error = describe(failure);
-                finish(spec, read);
-            });
+            client.raw(spec.name())
+                    .getAllAsync(
+                            Arrays.stream(read.keys).mapToObj(spec::keyBytes).toList(),
+                            new ReadOptions(null, Duration.ofMillis(read.timeoutMs), null, read.heldPush))
+                    .whenComplete((result, failure) -> {
+                        asyncReads.release();
+                        if (failure == null) take(read, result);
+                        else read.error = describe(failure);
+                        finish(spec, read);
+                    });
         }
     }
 
@@ -435,7 +598,12 @@ public final class Recorder {
         read.keys(keys(spec, random));
         read.fresh = true;
         try (TarnClient newcomer = TarnClient.connect(client.cluster(), name, 1)) {
-            take(read, newcomer.raw(spec.name()).getAll(Arrays.stream(read.keys).mapToObj(spec::keyBytes).toList()));
+            take(
+                    read,
+                    newcomer.raw(spec.name())
+                            .getAll(Arrays.stream(read.keys)
+                                    .mapToObj(spec::keyBytes)
+                                    .toList()));
         } catch (RuntimeException e) {
             read.error = describe(e);
         }
@@ -446,16 +614,19 @@ public final class Recorder {
     private void crowd(Data.Spec spec, int key) {
         History.Read read = begin(spec, new History.Read(), History.Via.JAVA, null, region, null);
         read.keys(new int[] {key});
-        client.raw(spec.name()).getAsync(spec.keyBytes(key), ReadOptions.DEFAULT).whenComplete((result, failure) -> {
-            if (failure != null) read.error = describe(failure);
-            else take(read, result);
-            finish(spec, read);
-        });
+        client.raw(spec.name())
+                .getAsync(spec.keyBytes(key), ReadOptions.DEFAULT)
+                .whenComplete((result, failure) -> {
+                    if (failure != null) read.error = describe(failure);
+                    else take(read, result);
+                    finish(spec, read);
+                });
     }
 
     private static void take(History.Read read, ValueResult<byte[]> result) {
         read.ended = History.now();
-        read.version = result.version(); read.lagMs = read.streamLagMs = (int) result.lagMs();
+        read.version = result.version();
+        read.lagMs = read.streamLagMs = (int) result.lagMs();
         read.found(0, result.value() == null ? null : Data.Row.decode(ByteBuffer.wrap(result.value())));
     }
 
@@ -468,32 +639,52 @@ public final class Recorder {
             return;
         }
         Copy copy = copies.get(spec);
-        History.Via via = choice >= 14 && copy != null ? History.Via.EMBEDDED : choice % 5 == 0 ? History.Via.CACHE : choice % 5 == 1 ? History.Via.VIEWS : History.Via.JAVA;
+        History.Via via = choice >= 14 && copy != null
+                ? History.Via.EMBEDDED
+                : choice % 5 == 0 ? History.Via.CACHE : choice % 5 == 1 ? History.Via.VIEWS : History.Via.JAVA;
         if (user != null && session == null) session = user.session();
         History.Read read = begin(spec, new History.Read(), via, user, region, null);
         read.keys(keys);
         read.projected = !spec.bytes() && via != History.Via.VIEWS && random.nextInt(5) == 0;
         read.shortToken = user != null && user.shortened();
-        ReadOptions options = new ReadOptions(session, ReadOptions.DEFAULT.timeout(), via == History.Via.CACHE ? cache : null);
+        ReadOptions options =
+                new ReadOptions(session, ReadOptions.DEFAULT.timeout(), via == History.Via.CACHE ? cache : null);
         try {
             RawDataset raw = via == History.Via.EMBEDDED ? copy.reader.raw() : client.raw(spec.name());
             RecordDataset records = via == History.Via.EMBEDDED ? copy.reader.records() : client.records(spec.name());
             if (via == History.Via.VIEWS) {
-                try (ValueViews views = raw.getViews(Arrays.stream(keys).mapToObj(spec::keyBytes).toList(), options)) {
+                try (ValueViews views = raw.getViews(
+                        Arrays.stream(keys).mapToObj(spec::keyBytes).toList(), options)) {
                     read.ended = History.now();
                     if (random.nextInt(4) == 0) Thread.sleep(30);
-                    read.version = views.version(); read.lagMs = (int) views.lagMs(); read.streamLagMs = (int) views.streamLagMs();
-                    for (int i = 0; i < keys.length; i++) read.found(i, views.get(i) == null ? null : Data.Row.decode(views.get(i)));
+                    read.version = views.version();
+                    read.lagMs = (int) views.lagMs();
+                    read.streamLagMs = (int) views.streamLagMs();
+                    for (int i = 0; i < keys.length; i++)
+                        read.found(i, views.get(i) == null ? null : Data.Row.decode(views.get(i)));
                 }
-            } else if (keys.length == 1 && user != null && !read.projected && setup.path("crowd").asBoolean()) {
+            } else if (keys.length == 1
+                    && user != null
+                    && !read.projected
+                    && setup.path("crowd").asBoolean()) {
                 crowd(spec, keys[0]);
                 CompletableFuture<ValueResult<byte[]>> answer = raw.getAsync(spec.keyBytes(keys[0]), options);
-                for (int i = 0; i < 10; i++, java.util.concurrent.locks.LockSupport.parkNanos(300_000)) crowd(spec, keys[0]);
+                for (int i = 0; i < 10; i++, java.util.concurrent.locks.LockSupport.parkNanos(300_000))
+                    crowd(spec, keys[0]);
                 take(read, TarnClient.await(answer));
             } else if (spec.bytes()) {
-                take(read, raw.getAll(Arrays.stream(keys).mapToObj(spec::keyBytes).toList(), options));
+                take(
+                        read,
+                        raw.getAll(Arrays.stream(keys).mapToObj(spec::keyBytes).toList(), options));
             } else {
-                take(read, (read.projected ? records.select("w", "n", "items") : records).getAll(Arrays.stream(keys).mapToObj(spec::keyObject).toList(), options));
+                take(
+                        read,
+                        (read.projected ? records.select("w", "n", "items") : records)
+                                .getAll(
+                                        Arrays.stream(keys)
+                                                .mapToObj(spec::keyObject)
+                                                .toList(),
+                                        options));
             }
         } catch (RuntimeException e) {
             read.error = describe(e);
@@ -504,24 +695,38 @@ public final class Recorder {
 
     private static void take(History.Read read, ReadResult<?> result) {
         read.ended = History.now();
-        read.version = result.version(); read.lagMs = (int) result.lagMs(); read.streamLagMs = (int) result.streamLagMs();
+        read.version = result.version();
+        read.lagMs = (int) result.lagMs();
+        read.streamLagMs = (int) result.streamLagMs();
         if (result.values().size() != read.keys.length) read.error = "WRONG_COUNT";
         for (int i = 0; i < read.keys.length && read.error.isEmpty(); i++) {
-            read.found(i, switch (result.values().get(i)) {
-                case byte[] bytes -> Data.Row.decode(ByteBuffer.wrap(bytes));
-                case GenericRecord record -> row(record, read.projected);
-                case null, default -> null;
-            });
+            read.found(
+                    i,
+                    switch (result.values().get(i)) {
+                        case byte[] bytes -> Data.Row.decode(ByteBuffer.wrap(bytes));
+                        case GenericRecord record -> row(record, read.projected);
+                        case null, default -> null;
+                    });
         }
     }
 
     private static Data.Row row(GenericRecord record, boolean projected) {
-        long[] items = ((List<?>) record.get("items")).stream().mapToLong(item -> (Long) item).toArray();
-        if (projected) return new Data.Row((Long) record.get("w"), 0, 0, (Long) record.get("n"), 0, 0, items, new byte[0]);
+        long[] items = ((List<?>) record.get("items"))
+                .stream().mapToLong(item -> (Long) item).toArray();
+        if (projected)
+            return new Data.Row((Long) record.get("w"), 0, 0, (Long) record.get("n"), 0, 0, items, new byte[0]);
         ByteBuffer buffer = ((ByteBuffer) record.get("pad")).duplicate();
         byte[] pad = new byte[buffer.remaining()];
         buffer.get(pad);
-        return new Data.Row((Long) record.get("w"), (Long) record.get("b"), (Long) record.get("s"), (Long) record.get("n"), (Long) record.get("ord"), 0, items, pad);
+        return new Data.Row(
+                (Long) record.get("w"),
+                (Long) record.get("b"),
+                (Long) record.get("s"),
+                (Long) record.get("n"),
+                (Long) record.get("ord"),
+                0,
+                items,
+                pad);
     }
 
     private void readHttp(Data.Spec spec, int[] keys, User user, int at, Random random) {
@@ -531,16 +736,22 @@ public final class Recorder {
         read.keys(keys);
         read.projected = !spec.bytes() && random.nextInt(5) == 0;
         read.shortToken = user != null && user.shortened();
-        Map<String, Object> request = new HashMap<>(Map.of("keys", Arrays.stream(keys).mapToObj(spec::keyObject).toList()));
+        Map<String, Object> request = new HashMap<>(
+                Map.of("keys", Arrays.stream(keys).mapToObj(spec::keyObject).toList()));
         if (read.projected) request.put("fields", List.of("w", "n", "items"));
         if (user != null && !user.token.isEmpty()) request.put("session", user.token);
         try {
             Gateway.Reply reply = gateway.post(spec, "get", request, 16_000);
             JsonNode body = reply.body();
-            read.error = reply.status() != 200 ? reply.error() : body.get("values").size() != keys.length ? "WRONG_COUNT" : "";
+            read.error = reply.status() != 200
+                    ? reply.error()
+                    : body.get("values").size() != keys.length ? "WRONG_COUNT" : "";
             if (read.error.isEmpty()) {
-                read.version = body.get("version").asLong(); read.lagMs = body.get("lag_ms").asInt(); read.streamLagMs = body.get("stream_lag_ms").asInt();
-                for (int i = 0; i < keys.length; i++) read.found(i, Gateway.row(body.get("values").get(i)));
+                read.version = body.get("version").asLong();
+                read.lagMs = body.get("lag_ms").asInt();
+                read.streamLagMs = body.get("stream_lag_ms").asInt();
+                for (int i = 0; i < keys.length; i++)
+                    read.found(i, Gateway.row(body.get("values").get(i)));
                 if (user != null) user.token = body.get("session").asText();
             }
         } catch (IOException e) {
@@ -561,8 +772,13 @@ public final class Recorder {
         int[] keys;
         String token = "";
 
-        Session session() { return token.isEmpty() ? new Session() : Session.fromToken(token); }
-        boolean shortened() { return !token.isEmpty() && Base64.getUrlDecoder().decode(token)[0] == 3; }
+        Session session() {
+            return token.isEmpty() ? new Session() : Session.fromToken(token);
+        }
+
+        boolean shortened() {
+            return !token.isEmpty() && Base64.getUrlDecoder().decode(token)[0] == 3;
+        }
     }
 
     private User newUser(Data.Spec spec, Random random) {
@@ -589,7 +805,8 @@ public final class Recorder {
                     writeHttp(user.spec, changes, History.Via.HTTP, user, random.nextInt(3), 0);
                 } else {
                     Session session = kept != null ? kept : user.session();
-                    writeJava(user.spec, changes, History.Via.JAVA, user, session, 0).get(80, TimeUnit.SECONDS);
+                    writeJava(user.spec, changes, History.Via.JAVA, user, session, 0)
+                            .get(80, TimeUnit.SECONDS);
                     user.token = session.token();
                 }
             } else {
@@ -599,8 +816,13 @@ public final class Recorder {
         if (random.nextBoolean()) {
             users.add(user);
         } else {
-            byte[] letter = History.JSON.writeValueAsBytes(List.of(user.id, user.until, user.spec.name(), user.keys, user.token));
-            mail.send(new DatagramPacket(letter, letter.length, InetAddress.getByName(setup.get("net").asText() + ".0.1"), setup.get("mail").asInt() + (region + 1 + random.nextInt(2)) % 3));
+            byte[] letter = History.JSON.writeValueAsBytes(
+                    List.of(user.id, user.until, user.spec.name(), user.keys, user.token));
+            mail.send(new DatagramPacket(
+                    letter,
+                    letter.length,
+                    InetAddress.getByName(setup.get("net").asText() + ".0.1"),
+                    setup.get("mail").asInt() + (region + 1 + random.nextInt(2)) % 3));
         }
     }
 
@@ -626,10 +848,19 @@ public final class Recorder {
         List<Gateway> pool = new ArrayList<>();
         try {
             while (pool.size() < poolSize) pool.add(new Gateway(this, region, true));
-            for (int calls = 100; calls > 0 && reading; calls--, Thread.sleep(poolSize > 1 ? 15 : (long) (15 / Math.min(1, setup.get("rate").asDouble())))) {
+            for (int calls = 100;
+                    calls > 0 && reading;
+                    calls--,
+                            Thread.sleep(
+                                    poolSize > 1
+                                            ? 15
+                                            : (long) (15
+                                                    / Math.min(
+                                                            1, setup.get("rate").asDouble())))) {
                 Gateway redis = pool.get(poolSize > 1 ? random.nextInt(poolSize) : 0);
                 if (writing && spec.mix() != Data.Mix.SUMS && random.nextInt(spec.bytes() ? 40 : 6) == 0) {
-                    Data.Change change = changes(spec, 1, user.keys, true, random).getFirst();
+                    Data.Change change =
+                            changes(spec, 1, user.keys, true, random).getFirst();
                     History.Write write = begin(spec, new History.Write(), via, user, region, List.of(change));
                     op = write;
                     write.all(History.Outcome.UNKNOWN);
@@ -643,15 +874,23 @@ public final class Recorder {
                 List<Object> words = new ArrayList<>(List.of("TARN.MGET"));
                 for (int key : user.keys) words.add(spec.name() + ":" + spec.keyText(key));
                 Object reply = redis.command(16_000, words.toArray());
-                if (reply instanceof Gateway.Refusal refusal) read.error = refusal.text().replaceFirst(" ", ": ");
+                if (reply instanceof Gateway.Refusal refusal)
+                    read.error = refusal.text().replaceFirst(" ", ": ");
                 for (int i = 0; reply instanceof List<?> map && i < map.size(); i += 2) {
                     Object value = map.get(i + 1);
-                    switch (map.get(i) instanceof byte[] field ? new String(field, StandardCharsets.UTF_8) : map.get(i).toString()) {
+                    switch (map.get(i) instanceof byte[] field
+                            ? new String(field, StandardCharsets.UTF_8)
+                            : map.get(i).toString()) {
                         case "version" -> read.version = (Long) value;
                         case "lag_ms" -> read.lagMs = read.streamLagMs = ((Long) value).intValue();
                         case "values" -> {
                             for (int key = 0; key < user.keys.length; key++) {
-                                if (((List<?>) value).get(key) instanceof byte[] bytes) read.found(key, spec.bytes() ? Data.Row.decode(ByteBuffer.wrap(bytes)) : Gateway.row(History.JSON.readTree(bytes)));
+                                if (((List<?>) value).get(key) instanceof byte[] bytes)
+                                    read.found(
+                                            key,
+                                            spec.bytes()
+                                                    ? Data.Row.decode(ByteBuffer.wrap(bytes))
+                                                    : Gateway.row(History.JSON.readTree(bytes)));
                             }
                         }
                         default -> {}
@@ -677,15 +916,19 @@ public final class Recorder {
         final Map<Integer, Data.Row> rows = new HashMap<>();
         long version = -1;
 
-        @Override public synchronized void onSwap(long swapped) {
+        @Override
+        public synchronized void onSwap(long swapped) {
             version = -1;
             rows.clear();
             version = reader.scan(row -> onChanges(List.of(row)));
         }
 
-        @Override public synchronized void onChanges(List<Row> changed) {
+        @Override
+        public synchronized void onChanges(List<Row> changed) {
             for (Row row : changed) {
-                rows.put(spec.parseKey(new String(row.keyBytes(), StandardCharsets.UTF_8)), row.valueBytes() == null ? null : Data.Row.decode(ByteBuffer.wrap(row.valueBytes())));
+                rows.put(
+                        spec.parseKey(new String(row.keyBytes(), StandardCharsets.UTF_8)),
+                        row.valueBytes() == null ? null : Data.Row.decode(ByteBuffer.wrap(row.valueBytes())));
             }
         }
     }
@@ -694,7 +937,10 @@ public final class Recorder {
         Copy copy = new Copy();
         copy.spec = spec;
         try {
-            copy.reader = EmbeddedReader.start(client, EmbeddedOptions.of(spec.name(), dir.resolve("embedded/" + spec.name())).withMaxMemoryBytes(2L << 30));
+            copy.reader = EmbeddedReader.start(
+                    client,
+                    EmbeddedOptions.of(spec.name(), dir.resolve("embedded/" + spec.name()))
+                            .withMaxMemoryBytes(2L << 30));
         } catch (TarnException e) {
             event("embedded-failed", "text", describe(e));
             Thread.sleep(3000);
@@ -721,7 +967,9 @@ public final class Recorder {
 
     private List<String> replicas(Data.Spec spec, int partition) {
         RegionPlacement placement = dataset(spec).getPlacementsMap().get(name);
-        return placement == null ? List.of() : placement.getPartitions(partition).getReplicasList();
+        return placement == null
+                ? List.of()
+                : placement.getPartitions(partition).getReplicasList();
     }
 
     /** With the call that an export makes, which names the position of its rows. */
@@ -729,20 +977,41 @@ public final class Recorder {
         Dataset dataset = dataset(spec);
         History.Read read = begin(spec, new History.Read(), History.Via.REPLICA, null, region, null);
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
-        read.keys(IntStream.range(0, spec.keys()).filter(key -> placement.partition(spec.keyBytes(key)) == partition).toArray());
+        read.keys(IntStream.range(0, spec.keys())
+                .filter(key -> placement.partition(spec.keyBytes(key)) == partition)
+                .toArray());
         read.version = dataset.getVersions(dataset.getVersionsCount() - 1).getNumber();
-        read.server = server; read.partition = partition; read.last = last; read.lagMs = History.UNKNOWN_LAG;
-        ScanRows.Builder call = ScanRows.newBuilder().setDatasetId(dataset.getId()).setPartition(partition).setVersion(read.version).setScanId(client.admin().newId());
+        read.server = server;
+        read.partition = partition;
+        read.last = last;
+        read.lagMs = History.UNKNOWN_LAG;
+        ScanRows.Builder call = ScanRows.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setVersion(read.version)
+                .setScanId(client.admin().newId());
         try {
             for (RowPage page = null; page == null || !page.getLast(); call.setPage(call.getPage() + 1)) {
-                page = TarnClient.await(transport.call(client.admin().state().getServersList().stream().filter(entry -> entry.getKey().equals(server)).findAny().orElseThrow().getValue().getAddress(), Call.newBuilder().setScanRows(call).build(), 8000)).getRowPage();
+                page = TarnClient.await(transport.call(
+                                client.admin().state().getServersList().stream()
+                                        .filter(entry -> entry.getKey().equals(server))
+                                        .findAny()
+                                        .orElseThrow()
+                                        .getValue()
+                                        .getAddress(),
+                                Call.newBuilder().setScanRows(call).build(),
+                                8000))
+                        .getRowPage();
                 read.position = page.getPosition();
                 read.streamLagMs = (int) Math.min(page.getLagMs(), History.UNKNOWN_LAG);
                 for (KeyValue row : page.getRowsList()) {
-                    int index = Arrays.binarySearch(read.keys, spec.parseKey(row.getKey().toStringUtf8()));
+                    int index = Arrays.binarySearch(
+                            read.keys, spec.parseKey(row.getKey().toStringUtf8()));
                     byte[] value = row.getValue().toByteArray();
-                    Data.Row found = Data.Row.decode(ByteBuffer.wrap(PackedValues.isPacked(value, 0, value.length) ? PackedValues.unpack(value) : value));
-                    if (index < 0 || read.hashes[index] != 0) read.error = "WRONG_COUNT: a key twice, or of another partition";
+                    Data.Row found = Data.Row.decode(ByteBuffer.wrap(
+                            PackedValues.isPacked(value, 0, value.length) ? PackedValues.unpack(value) : value));
+                    if (index < 0 || read.hashes[index] != 0)
+                        read.error = "WRONG_COUNT: a key twice, or of another partition";
                     else read.found(index, found);
                     read.digest += Data.mix(found.hash() + index);
                     read.floats += Data.mix(Double.doubleToLongBits(found.f()) + index);
@@ -764,7 +1033,10 @@ public final class Recorder {
                     String server = replicas(spec, partition).get(index);
                     if (scan(spec, partition, server, true).error.isEmpty()) index++;
                     else if (++tries < 10) Thread.sleep(2000);
-                    else { event("unscanned", "dataset", spec.name(), "partition", partition, "server", server); break; }
+                    else {
+                        event("unscanned", "dataset", spec.name(), "partition", partition, "server", server);
+                        break;
+                    }
                 }
             }
             for (int from = 0; from < spec.keys(); from += 200) {
@@ -772,14 +1044,21 @@ public final class Recorder {
                 read.keys(IntStream.range(from, from + 200).toArray());
                 read.last = true;
                 try {
-                    take(read, client.raw(spec.name()).getAll(Arrays.stream(read.keys).mapToObj(spec::keyBytes).toList()));
+                    take(
+                            read,
+                            client.raw(spec.name())
+                                    .getAll(Arrays.stream(read.keys)
+                                            .mapToObj(spec::keyBytes)
+                                            .toList()));
                 } catch (RuntimeException e) {
                     read.error = describe(e);
                 }
                 finish(spec, read);
             }
             if (spec.index() % 3 == region) operator.verify(spec, true);
-            for (int tries = 0; spec.ttlMs() == 0 && copies.get(spec) instanceof Copy copy && tries < 15 && !noteCopy(spec, copy); tries++) Thread.sleep(1000);
+            for (int tries = 0;
+                    spec.ttlMs() == 0 && copies.get(spec) instanceof Copy copy && tries < 15 && !noteCopy(spec, copy);
+                    tries++) Thread.sleep(1000);
         }
     }
 
@@ -788,7 +1067,9 @@ public final class Recorder {
             if (copy.version < 0) return false;
             History.Read read = begin(spec, new History.Read(), History.Via.LISTENER, null, region, null);
             read.keys(IntStream.range(0, spec.keys()).toArray());
-            read.last = true; read.version = copy.version; read.lagMs = read.streamLagMs = 10_000;
+            read.last = true;
+            read.version = copy.version;
+            read.lagMs = read.streamLagMs = 10_000;
             copy.rows.forEach(read::found);
             finish(spec, read);
             return true;
@@ -797,8 +1078,12 @@ public final class Recorder {
 
     // Shared
 
-    private <T extends History.Op> T begin(Data.Spec spec, T op, History.Via via, User user, int at, List<Data.Change> changes) {
-        op.via = via; op.recorder = region; op.region = at; op.session = user == null ? 0 : user.id;
+    private <T extends History.Op> T begin(
+            Data.Spec spec, T op, History.Via via, User user, int at, List<Data.Change> changes) {
+        op.via = via;
+        op.recorder = region;
+        op.region = at;
+        op.session = user == null ? 0 : user.id;
         if (op instanceof History.Write write) write.changes = changes;
         open.put(op, spec);
         return op;
@@ -810,15 +1095,22 @@ public final class Recorder {
     }
 
     /** Callbacks run on the client's network threads, which must not wait for the disk or for each other. */
-    void add(Data.Spec spec, Object entry) { unwritten.add(Map.entry(spec, entry)); }
-
-    private synchronized void writeOut() {
-        for (Map.Entry<Data.Spec, Object> next; (next = unwritten.poll()) != null; ) files.get(next.getKey()).add(next.getValue());
+    void add(Data.Spec spec, Object entry) {
+        unwritten.add(Map.entry(spec, entry));
     }
 
-    Dataset dataset(Data.Spec spec) { return client.admin().state().getDatasetsOrThrow(spec.name()); }
+    private synchronized void writeOut() {
+        for (Map.Entry<Data.Spec, Object> next; (next = unwritten.poll()) != null; )
+            files.get(next.getKey()).add(next.getValue());
+    }
 
-    Random random() { return new Random(Data.mix(setup.get("seed").asLong() * 1000 + seeds.incrementAndGet() * 4 + region)); }
+    Dataset dataset(Data.Spec spec) {
+        return client.admin().state().getDatasetsOrThrow(spec.name());
+    }
+
+    Random random() {
+        return new Random(Data.mix(setup.get("seed").asLong() * 1000 + seeds.incrementAndGet() * 4 + region));
+    }
 
     Data.Spec weighted(Random random, ToIntFunction<Data.Spec> weight) {
         int left = random.nextInt(Math.max(1, specs.stream().mapToInt(weight).sum()));
@@ -827,7 +1119,8 @@ public final class Recorder {
     }
 
     static String describe(Throwable failure) {
-        while ((failure instanceof ExecutionException || failure instanceof CompletionException) && failure.getCause() != null) failure = failure.getCause();
+        while ((failure instanceof ExecutionException || failure instanceof CompletionException)
+                && failure.getCause() != null) failure = failure.getCause();
         return failure instanceof TarnException known ? known.code() + ": " + known.getMessage() : "THROWN: " + failure;
     }
 
@@ -837,7 +1130,9 @@ public final class Recorder {
         events.println(History.JSON.valueToTree(event).toString());
     }
 
-    private interface Step { void run(Random random) throws Exception; }
+    private interface Step {
+        void run(Random random) throws Exception;
+    }
 
     private void loop(String role, int pauseMs, Step step) {
         Random random = random();
