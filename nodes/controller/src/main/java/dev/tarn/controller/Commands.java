@@ -20,6 +20,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.Partitions;
@@ -84,6 +85,7 @@ final class Commands {
         if (running >= COMMANDS_AT_ONCE) {
             throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other commands");
         }
+        FormatGate.admit(log.state(), command);
         Bounds.check(log.state(), command);
         CompletableFuture<Long> done =
                 startOnceDecided(withStreamPositions(command).clearTopicId().build());

@@ -173,7 +173,7 @@ class OldProgramsTest {
                 SyncState.newBuilder().setNextOffset(old.getNextOffset()).setPosition(old));
         assertThat(update.getRecordsList()).isEmpty();
         assertThat(update.hasFreshMs()).isTrue();
-        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(5);
+        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(ControlFold.FORMAT);
         assertThat(refusalOfAServerOfTheLastRelease()).contains("Upgrade west-s3");
 
         cluster.oldServers.put("west-s3", 4);

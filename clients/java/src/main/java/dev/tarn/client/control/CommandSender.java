@@ -10,6 +10,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -89,6 +90,11 @@ public final class CommandSender {
         Optional<TarnException> lost = control.logLost();
         if (lost.isPresent()) {
             return CompletableFuture.failedFuture(lost.get());
+        }
+        try {
+            FormatGate.admit(control.state(), command);
+        } catch (TarnException tooEarly) {
+            return CompletableFuture.failedFuture(tooEarly);
         }
         Call call = Call.newBuilder()
                 .setCommand(command.toBuilder().setId(newId()).setSeen(Lineage.position(control.state())))

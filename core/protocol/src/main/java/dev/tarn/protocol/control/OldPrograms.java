@@ -4,7 +4,6 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
@@ -29,38 +28,9 @@ public final class OldPrograms {
      * @param deed what it must not do, as in "restore a backup"
      */
     public static void refuseLastRelease(Command command, String deed) {
-        if (command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
+        if (command.hasSeen() && command.getSeen().getKnownFormat() < 5) {
             throw Rejections.invalid("A program of release 0.4.0 can no longer " + deed + ". Upgrade it");
         }
-    }
-
-    /**
-     * The state as a program of release 0.4.0 gets it. Two of its mistakes take no call that could be refused, so the state prevents them.
-     * A sender finds a feed whose marks are lost under another name, tries to create it, and is refused. And a push with event notes
-     * looks like one with a second layer, whose batch it doesn't export.
-     */
-    static ClusterState forLastRelease(ClusterState state) {
-        ClusterState.Builder shown = state.toBuilder();
-        state.getDatasetsMap().forEach((name, dataset) -> {
-            if (isPastLastRelease(dataset)) {
-                Dataset.Builder altered = dataset.toBuilder().setPastLastRelease(true);
-                altered.getFeedsBuilderList().stream()
-                        .filter(feed -> FeedRules.hasLostMarks(feed.build()))
-                        .forEach(feed -> feed.setName(feed.getName() + " (needs a release after 0.4.0)"));
-                altered.getPushesBuilderList().stream()
-                        .filter(Push.Builder::hasEventsNotedBeforeMs)
-                        .forEach(push -> push.setRestored(true));
-                shown.putDatasets(name, altered.build());
-            }
-        });
-        return shown.build();
-    }
-
-    private static boolean isPastLastRelease(Dataset dataset) {
-        return dataset.getFeedsList().stream().anyMatch(FeedRules::hasLostMarks)
-                || dataset.getGenerationsList().stream().anyMatch(generation -> generation.getLossesAccepted() > 0)
-                || dataset.getPushesList().stream()
-                        .anyMatch(push -> push.hasEventsNotedBeforeMs() || push.getIdsOrigin() != 0);
     }
 
     /** Such a state comes from the disk or the answer of a program of release 0.4.0, and this release must not go on from it. */

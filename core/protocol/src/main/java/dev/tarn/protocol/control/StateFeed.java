@@ -354,8 +354,7 @@ public final class StateFeed {
 
     private Snapshot snapshotForLastRelease() {
         if (lastReleasesSnapshot == null || lastReleasesSnapshot.nextOffset() < changedOffset) {
-            lastReleasesSnapshot =
-                    new Snapshot(Snapshots.encode(OldPrograms.forLastRelease(state)), state.getNextOffset());
+            lastReleasesSnapshot = new Snapshot(Snapshots.encode(state), state.getNextOffset());
         }
         return lastReleasesSnapshot;
     }
