@@ -5,9 +5,9 @@ import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.host.Holder;
 import dev.tarn.server.read.ReadService;
+import dev.tarn.server.rows.RowCursor;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Resources;
@@ -86,7 +86,7 @@ public final class EmbeddedCore {
     }
 
     public void listen(ChangeListener listener) {
-        follower.watch(activity -> new ChangeFeed(follower, listener, activity, mayBlock));
+        follower.watch(activity -> new ChangeNotifier(follower, listener, activity, mayBlock));
     }
 
     /** As {@link EmbeddedReader#scan}. It waits for each partition through {@code await}. */

@@ -9,16 +9,16 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
-import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.server.delta.RowCursor;
-import dev.tarn.server.feed.LogEnds;
+import dev.tarn.protocol.state.StateFollower;
 import dev.tarn.server.host.Holder;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.replication.LogEnds;
+import dev.tarn.server.rows.RowCursor;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
@@ -63,7 +63,7 @@ final class Follower {
     private final Activity activity;
     private final Lifetime lifetime = new Lifetime();
     private final Consumer<ClusterState> onState;
-    private final List<ChangeFeed> watchers = new ArrayList<>();
+    private final List<ChangeNotifier> watchers = new ArrayList<>();
 
     private volatile @Nullable Serving serving;
     private volatile Health health = new Health(0, false, List.of());
@@ -145,7 +145,7 @@ final class Follower {
     }
 
     /** Makes a watcher on the loop. It runs there whenever {@link #serving} or a position may have changed. */
-    void watch(Function<Activity, ChangeFeed> create) {
+    void watch(Function<Activity, ChangeNotifier> create) {
         resources.loop().execute(() -> {
             watchers.add(create.apply(activity));
             reviewSoon();

@@ -2,7 +2,7 @@ package dev.tarn.client;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.Revisions;
+import dev.tarn.protocol.rules.Revisions;
 
 /** A change named a revision that is no longer the dataset's, and was not made. */
 public final class OutdatedRevisionException extends TarnException {

@@ -6,9 +6,9 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.HorizonRules;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.HorizonRules;
 import org.jspecify.annotations.Nullable;
 
 /**

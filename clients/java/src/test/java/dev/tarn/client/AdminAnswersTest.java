@@ -9,7 +9,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.Revisions;
+import dev.tarn.protocol.rules.Revisions;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
 import java.util.Optional;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.state.StateRelay;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class AnotherLogTest {
         cluster.change(state -> state.setLogId(1));
         ClusterState empty =
                 ControlFold.EMPTY.toBuilder().setLogId(2).setNextOffset(1_000).build();
-        StateFeed newLog = new StateFeed(cluster.loop, empty);
+        StateRelay newLog = new StateRelay(cluster.loop, empty);
         cluster.loop.repeat(100, () -> newLog.freshness().advanceTo(cluster.loop.nowMs()));
         cluster.nodes("").forEach(node -> node.failure = ErrorCode.UNAVAILABLE);
         cluster.nodes("controller").forEach(node -> {

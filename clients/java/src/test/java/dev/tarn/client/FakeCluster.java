@@ -30,16 +30,16 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.ServerLoad;
 import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.protocol.state.StateRelay;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -70,7 +70,7 @@ public final class FakeCluster implements Transport {
     private final Map<String, FakeNode> byAddress = new LinkedHashMap<>();
     private final List<NodeConfig> configs = new ArrayList<>();
     private int clients;
-    private final StateFeed feed = new StateFeed(loop, ControlFold.EMPTY);
+    private final StateRelay feed = new StateRelay(loop, ControlFold.EMPTY);
 
     private final int servers;
 

@@ -6,7 +6,6 @@ import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -16,6 +15,7 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.ServerLoad;
 import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.get.Shedder;
+import dev.tarn.protocol.state.StateRelay;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ public final class FakeNode {
 
     /** In place of the cluster's. */
     @Nullable
-    StateFeed ownState;
+    StateRelay ownState;
 
     /** Its entries fail the client's check. It stops serving once it has checked them itself. */
     boolean damaged;

@@ -3,7 +3,7 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.protocol.state.StateRelay;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.avro.Schema;
@@ -78,7 +78,8 @@ class UnshownSchemasTest {
 
     @Test
     void aSchemaThatOurRegionLacksIsFetchedOverASlowLink() {
-        StateFeed behind = new StateFeed(cluster.loop, cluster.connect().admin().state());
+        StateRelay behind =
+                new StateRelay(cluster.loop, cluster.connect().admin().state());
         cluster.nodes("").forEach(node -> {
             node.delayMs = node.region.equals("east") ? 0 : 1800;
             node.ownState = node.region.equals("east") ? behind : null;

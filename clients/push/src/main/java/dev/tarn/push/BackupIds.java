@@ -14,7 +14,7 @@ import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.protocol.control.ErasureRules;
+import dev.tarn.protocol.rules.ErasureRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

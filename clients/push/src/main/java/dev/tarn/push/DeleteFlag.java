@@ -6,7 +6,7 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PushedDeletes;
-import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;

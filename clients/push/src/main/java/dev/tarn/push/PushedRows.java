@@ -12,7 +12,7 @@ import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Partitions;
-import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.rules.Rewrites;
 import dev.tarn.push.write.StreamScan;
 import dev.tarn.records.DatasetCodec;
 import java.util.Objects;

@@ -12,7 +12,7 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;

@@ -5,7 +5,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

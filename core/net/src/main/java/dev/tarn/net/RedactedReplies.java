@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
-import dev.tarn.protocol.control.EncodedState;
+import dev.tarn.protocol.state.EncodedState;
 import dev.tarn.security.Redaction;
 import dev.tarn.security.Rights;
 import java.util.Map;

@@ -8,7 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.StreamFeed;
+import dev.tarn.proto.StreamReply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -37,8 +37,8 @@ class CallLoopsTest {
             call -> {
                 String name = Thread.currentThread().getName();
                 return CompletableFuture.supplyAsync(() -> Reply.newBuilder()
-                        .setStreamFeed(
-                                StreamFeed.newBuilder().setChunk(ByteString.copyFromUtf8(name + " ".repeat(300_000))))
+                        .setStreamReply(
+                                StreamReply.newBuilder().setChunk(ByteString.copyFromUtf8(name + " ".repeat(300_000))))
                         .build());
             },
             (request, exchange) -> exchange.fail(new TarnException(
@@ -119,7 +119,7 @@ class CallLoopsTest {
         return connection
                 .call(address, call, TIMEOUT_MS)
                 .join()
-                .getStreamFeed()
+                .getStreamReply()
                 .getChunk()
                 .toStringUtf8()
                 .strip();

@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.StreamFeed;
+import dev.tarn.proto.StreamReply;
 import dev.tarn.protocol.config.ClusterConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -127,7 +127,7 @@ class CapacityTest {
         return size == NEVER_ANSWERED
                 ? new CompletableFuture<>()
                 : completedFuture(Reply.newBuilder()
-                        .setStreamFeed(StreamFeed.newBuilder().setChunk(ByteString.copyFrom(new byte[size])))
+                        .setStreamReply(StreamReply.newBuilder().setChunk(ByteString.copyFrom(new byte[size])))
                         .build());
     }
 
@@ -140,7 +140,7 @@ class CapacityTest {
     private int ask(int replyBytes) {
         Reply reply =
                 transport.call("127.0.0.1:" + port, callFor(replyBytes), 30_000).join();
-        return reply.getStreamFeed().getChunk().size();
+        return reply.getStreamReply().getChunk().size();
     }
 
     /** Says hello, sends this, and then does nothing. */

@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.StreamFeed;
+import dev.tarn.proto.StreamReply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -50,7 +50,7 @@ class TransportTest {
         return size == NEVER_ANSWERED
                 ? new CompletableFuture<>()
                 : CompletableFuture.supplyAsync(() -> Reply.newBuilder()
-                        .setStreamFeed(StreamFeed.newBuilder().setChunk(noise((int) size)))
+                        .setStreamReply(StreamReply.newBuilder().setChunk(noise((int) size)))
                         .build());
     }
 
@@ -69,7 +69,7 @@ class TransportTest {
                 .setFetchStream(FetchStream.newBuilder().setFrom(size))
                 .build();
         return caller.call("127.0.0.1:" + port, call, timeoutMs)
-                .thenApply(reply -> reply.getStreamFeed().getChunk());
+                .thenApply(reply -> reply.getStreamReply().getChunk());
     }
 
     private static TarnException failureOf(CompletableFuture<?> future) {
@@ -160,7 +160,7 @@ class TransportTest {
             ByteString chunk = transport
                     .call("127.0.0.1:" + port, call, 30_000, room)
                     .join()
-                    .getStreamFeed()
+                    .getStreamReply()
                     .getChunk();
             assertThat(chunk.equals(noise(size))).isTrue();
             Arrays.fill(room, (byte) 0);

@@ -12,9 +12,9 @@ import dev.tarn.proto.Found;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.migrate.DurationKeys;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.state.StateRelay;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +46,7 @@ class ReleasedKeysTest {
         create("old", 1);
         ClusterState.Builder sent = state.toBuilder();
         sent.putDatasetsBuilderIfAbsent("old").getSpecBuilder().clearCountsDurations();
-        state = new StateFeed(null, sent.build()).state();
+        state = new StateRelay(null, sent.build()).state();
 
         assertThat(key("old", 60_000L)).isEqualTo("60000");
     }

@@ -5,6 +5,8 @@ import static dev.tarn.store.Fixtures.read;
 import static dev.tarn.store.Fixtures.sealedBase;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.store.base.Base;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -16,6 +16,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.base.BaseSlots;
+import dev.tarn.store.file.Frame;
+import dev.tarn.store.file.StoreFiles;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +112,7 @@ class DamageTest {
                 for (long at = 0; at < Files.size(file); at++) {
                     flip(file, at);
                     assertRightOrCorrupt(read(stream, null, 0, ASKED), baseAnswers(KEYS, ASKED));
-                    assertFails(ErrorCode.CORRUPT, () -> stream.readFeed(0, 1 << 20));
+                    assertFails(ErrorCode.CORRUPT, () -> stream.readChunk(0, 1 << 20));
                     flip(file, at);
                 }
             }
@@ -129,7 +137,7 @@ class DamageTest {
 
     @Test
     void aDamagedChunkIsRefused() {
-        byte[] chunk = new FeedChunkBuilder(3)
+        byte[] chunk = new StreamChunkBuilder(3)
                 .add(put(0, 4, "value"))
                 .finish(6, 1, LogClock.at(1))
                 .encoded()
@@ -138,13 +146,13 @@ class DamageTest {
             byte[] flipped = chunk.clone();
             flipped[at] ^= 4;
             byte[] cut = Arrays.copyOf(chunk, at);
-            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(copyFrom(flipped)));
-            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(copyFrom(cut)));
+            assertFails(ErrorCode.CORRUPT, () -> StreamChunk.parse(copyFrom(flipped)));
+            assertFails(ErrorCode.CORRUPT, () -> StreamChunk.parse(copyFrom(cut)));
         }
         assertFails(
                 ErrorCode.CORRUPT,
-                () -> FeedChunk.parse(copyFrom(
-                        Frame.stamp(FeedChunk.FORMAT, chunk, chunk.length, 5, 6).bytes())));
+                () -> StreamChunk.parse(copyFrom(Frame.stamp(StreamChunk.FORMAT, chunk, chunk.length, 5, 6)
+                        .bytes())));
     }
 
     private StreamStore filledStream() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
@@ -13,8 +13,15 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.BlockTotals;
-import dev.tarn.store.LookupBatch.Result;
-import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.lookup.LookupBatch;
+import dev.tarn.store.lookup.LookupBatch.Result;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry;
+import dev.tarn.store.stream.StreamEntry.Kind;
+import dev.tarn.store.stream.StreamStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -24,50 +31,50 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Keys, values and stores for tests. Answers are compared as text: the value, or the result's name. */
-final class Fixtures {
-    static final long ATTEMPT = 7;
-    static final String ABSENT = Result.ABSENT.name();
-    static final String CORRUPT = Result.CORRUPT.name();
-    static final String CLOSED = Result.CLOSED.name();
+public final class Fixtures {
+    public static final long ATTEMPT = 7;
+    public static final String ABSENT = Result.ABSENT.name();
+    public static final String CORRUPT = Result.CORRUPT.name();
+    public static final String CLOSED = Result.CLOSED.name();
 
     private Fixtures() {}
 
-    static byte[] key(int number) {
+    public static byte[] key(int number) {
         return ("key-" + number).getBytes(UTF_8);
     }
 
-    static String baseValue(int number) {
+    public static String baseValue(int number) {
         return "base-" + number;
     }
 
-    static StreamEntry put(int key, long offset, String value) {
+    public static StreamEntry put(int key, long offset, String value) {
         return new StreamEntry(key(key), offset, Kind.PUT, value.getBytes(UTF_8));
     }
 
     /** Applies one put, at the store's position. */
-    static void applyPut(StreamStore store, int key, String value) {
+    public static void applyPut(StreamStore store, int key, String value) {
         long offset = store.state().position();
         store.apply(
-                new FeedChunkBuilder(offset).add(put(key, offset, value)).finish(offset + 1, 1, LogClock.at(offset)));
+                new StreamChunkBuilder(offset).add(put(key, offset, value)).finish(offset + 1, 1, LogClock.at(offset)));
     }
 
     /** A block of the keys {@code [first, end)}. */
-    static byte[] block(long attempt, int first, int end) {
+    public static byte[] block(long attempt, int first, int end) {
         BlockBuilder builder = new BlockBuilder(attempt);
         IntStream.range(first, end)
                 .forEach(i -> builder.add(key(i), baseValue(i).getBytes(UTF_8)));
         return builder.finish();
     }
 
-    static void append(Base base, byte[]... blocks) {
-        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(base.position() + blocks.length);
+    public static void append(Base base, byte[]... blocks) {
+        BaseReply.Builder feed = BaseReply.newBuilder().setTo(base.position() + blocks.length);
         for (int i = 0; i < blocks.length; i++) {
             feed.addBlocksBuilder().setOffset(base.position() + i).setBlock(ByteString.copyFrom(blocks[i]));
         }
         assertThat(base.append(base.position(), feed.build())).isTrue();
     }
 
-    static Manifest manifest(long endOffset, byte[]... counted) {
+    public static Manifest manifest(long endOffset, byte[]... counted) {
         BlockTotals totals = Arrays.stream(counted)
                 .map(block -> Block.parse(block).totals())
                 .reduce(BlockTotals.NONE, BlockTotals::plus);
@@ -77,7 +84,7 @@ final class Fixtures {
                 .build();
     }
 
-    static Base sealedBase(Path directory, int keys) {
+    public static Base sealedBase(Path directory, int keys) {
         Base base = Base.open(directory);
         byte[][] blocks = {block(ATTEMPT, 0, keys / 2), block(ATTEMPT, keys / 2, keys)};
         append(base, blocks);
@@ -86,7 +93,7 @@ final class Fixtures {
     }
 
     /** A batch of the keys {@code [0, keys)}, not yet run. */
-    static LookupBatch batch(StreamStore stream, Base base, long cut, int keys) {
+    public static LookupBatch batch(StreamStore stream, Base base, long cut, int keys) {
         LookupBatch batch = new LookupBatch();
         for (int i = 0; i < keys; i++) {
             byte[] key = key(i);
@@ -95,13 +102,13 @@ final class Fixtures {
         return batch;
     }
 
-    static List<String> read(StreamStore stream, Base base, long cut, int keys) {
+    public static List<String> read(StreamStore stream, Base base, long cut, int keys) {
         LookupBatch batch = batch(stream, base, cut, keys);
         batch.run();
         return IntStream.range(0, keys).mapToObj(i -> answer(batch, i)).toList();
     }
 
-    static String answer(LookupBatch batch, int key) {
+    public static String answer(LookupBatch batch, int key) {
         Result result = batch.read(key);
         return switch (result) {
             case FOUND -> new String(batch.value(), UTF_8);
@@ -111,34 +118,34 @@ final class Fixtures {
     }
 
     /** Each key's last entry at or above the trim mark, from the whole feed. */
-    static List<StreamEntry> lastEntries(StreamStore store) {
+    public static List<StreamEntry> lastEntries(StreamStore store) {
         List<StreamEntry> last = new ArrayList<>();
-        for (FeedChunk chunk = store.readFeed(0, 500); chunk != null; chunk = store.readFeed(chunk.to(), 500)) {
+        for (StreamChunk chunk = store.readChunk(0, 500); chunk != null; chunk = store.readChunk(chunk.to(), 500)) {
             last.addAll(store.lastEntries(chunk));
         }
         return last;
     }
 
-    static List<String> baseAnswers(int present, int keys) {
+    public static List<String> baseAnswers(int present, int keys) {
         return IntStream.range(0, keys)
                 .mapToObj(i -> i < present ? baseValue(i) : ABSENT)
                 .toList();
     }
 
-    static void scrub(Base base) {
+    public static void scrub(Base base) {
         long cursor = 0;
         while (cursor != Base.SCRUBBED) {
             cursor = base.scrub(cursor, 100);
         }
     }
 
-    static void compactFully(StreamStore store) {
+    public static void compactFully(StreamStore store) {
         for (int steps = 0; store.compact(); steps++) {
             assertThat(steps).isLessThan(10_000);
         }
     }
 
-    static void flip(Path file, long position) throws IOException {
+    public static void flip(Path file, long position) throws IOException {
         try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
             access.seek(position);
             int old = access.read();
@@ -147,13 +154,13 @@ final class Fixtures {
         }
     }
 
-    static void truncate(Path file, long size) throws IOException {
+    public static void truncate(Path file, long size) throws IOException {
         try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
             access.setLength(size);
         }
     }
 
-    static void assertFails(ErrorCode code, Runnable action) {
+    public static void assertFails(ErrorCode code, Runnable action) {
         assertThatThrownBy(action::run)
                 .isInstanceOfSatisfying(
                         TarnException.class, e -> assertThat(e.code()).isEqualTo(code));

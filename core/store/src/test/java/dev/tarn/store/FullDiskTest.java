@@ -11,6 +11,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.file.FileAppender;
+import dev.tarn.store.file.StoreFiles;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;

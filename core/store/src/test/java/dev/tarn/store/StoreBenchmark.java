@@ -7,8 +7,15 @@ import static dev.tarn.store.Fixtures.key;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.BlockBuilder;
-import dev.tarn.store.LookupBatch.Result;
-import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.lookup.LookupBatch;
+import dev.tarn.store.lookup.LookupBatch.Result;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry;
+import dev.tarn.store.stream.StreamEntry.Kind;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +111,7 @@ final class StoreBenchmark {
         for (int from = 0; from < keys * 4; from += BATCH_KEYS) {
             IntStream chosen =
                     from < keys ? IntStream.range(from, from + BATCH_KEYS) : random.ints(BATCH_KEYS, 0, keys);
-            FeedChunk chunk = chunk(from, chosen, value);
+            StreamChunk chunk = chunk(from, chosen, value);
             store.apply(chunk);
             written += chunk.encoded().size();
             long before = store.diskBytes() - store.compactedBytes();
@@ -123,8 +130,8 @@ final class StoreBenchmark {
         store.delete();
     }
 
-    private static FeedChunk chunk(long from, IntStream keys, byte[] value) {
-        FeedChunkBuilder builder = new FeedChunkBuilder(from);
+    private static StreamChunk chunk(long from, IntStream keys, byte[] value) {
+        StreamChunkBuilder builder = new StreamChunkBuilder(from);
         long offset = from;
         for (int key : keys.toArray()) {
             builder.add(new StreamEntry(key(key), offset++, Kind.PUT, value));

@@ -4,7 +4,7 @@ import dev.tarn.client.Admin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;

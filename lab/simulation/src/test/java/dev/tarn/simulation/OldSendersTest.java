@@ -10,9 +10,9 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.PutFeed;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.rules.FeedRules;
 import org.junit.jupiter.api.Test;
 
 /** Senders of release 0.4.0 don't look whether a feed's marks are lost, so the cluster refuses them. */

@@ -26,7 +26,7 @@ import dev.tarn.push.PushOptions;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.store.FeedChunk;
+import dev.tarn.store.stream.StreamChunk;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;
@@ -212,14 +212,14 @@ class OriginsTest {
             quiet.restore(quiet.backUp());
             FetchStream.Builder fetch = FetchStream.newBuilder()
                     .setDatasetId(quiet.dataset().getId())
-                    .setFormat(FeedChunk.FORMAT)
+                    .setFormat(StreamChunk.FORMAT)
                     .setRecordFormat(4)
                     .setEmbedded(true);
             Runnable readOn = () -> {
                 while (fetch.getFrom() < quiet.logEnd()) {
                     fetch.setFrom(
-                            FeedChunk.parse(quiet.callServer(Call.newBuilder().setFetchStream(fetch))
-                                            .getStreamFeed()
+                            StreamChunk.parse(quiet.callServer(Call.newBuilder().setFetchStream(fetch))
+                                            .getStreamReply()
                                             .getChunk())
                                     .to());
                 }

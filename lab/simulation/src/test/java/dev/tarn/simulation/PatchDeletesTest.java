@@ -19,7 +19,7 @@ import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.server.delta.RestoredKeys;
+import dev.tarn.server.layer.RestoredKeys;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.PutFeed;
-import dev.tarn.protocol.control.OnlyWriters;
+import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;

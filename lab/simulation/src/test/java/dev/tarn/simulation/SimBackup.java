@@ -17,7 +17,7 @@ import dev.tarn.push.BackupIds;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
-import dev.tarn.server.delta.RestoredKeys;
+import dev.tarn.server.layer.RestoredKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package dev.tarn.simulation;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.push.PushResult;
-import dev.tarn.store.Arenas;
+import dev.tarn.store.memory.Arenas;
 import dev.tarn.verify.check.Checker;
 import dev.tarn.verify.check.Verdict;
 import dev.tarn.verify.history.Event;

@@ -8,7 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
 import dev.tarn.server.work.Resources.Sizes;
-import dev.tarn.store.FeedChunk;
+import dev.tarn.store.stream.StreamChunk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,12 +49,12 @@ final class StreamAudit {
     }
 
     void check(Call call, Reply reply) {
-        check(call.getFetchStream(), reply.getStreamFeed().getChunk());
+        check(call.getFetchStream(), reply.getStreamReply().getChunk());
         List<Reply> polled = reply.getStreamReplies().getRepliesList();
         for (int i = 0; i < polled.size(); i++) {
             check(
                     call.getPollStreams().getStreams(i),
-                    polled.get(i).getStreamFeed().getChunk());
+                    polled.get(i).getStreamReply().getChunk());
         }
     }
 
@@ -63,7 +63,7 @@ final class StreamAudit {
         if (encoded.isEmpty()) {
             return;
         }
-        FeedChunk chunk = FeedChunk.parse(encoded);
+        StreamChunk chunk = StreamChunk.parse(encoded);
         long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
         scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);
         if (scheduler.datasetsWithLosses.contains(fetch.getDatasetId())) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.VersionHold;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.VersionHolds;
+import dev.tarn.protocol.rules.VersionHolds;
 import org.junit.jupiter.api.Test;
 
 class VersionHoldsTest {

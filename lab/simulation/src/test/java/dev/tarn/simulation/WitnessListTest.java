@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Server;
 import dev.tarn.proto.WitnessList;
-import dev.tarn.protocol.control.WitnessRules;
+import dev.tarn.protocol.rules.WitnessRules;
 import org.junit.jupiter.api.Test;
 
 class WitnessListTest {

@@ -15,7 +15,7 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.LogNotes;
-import dev.tarn.protocol.control.WitnessRules.Panel;
+import dev.tarn.protocol.rules.WitnessRules.Panel;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;

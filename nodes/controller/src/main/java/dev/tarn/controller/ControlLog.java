@@ -12,12 +12,12 @@ import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Memberships;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.Ruling;
-import dev.tarn.protocol.control.Snapshots;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.rules.Ruling;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.state.Snapshots;
+import dev.tarn.protocol.state.StateRelay;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the control log into a {@link StateFeed}, and appends to it. It is opening, loading, following or stopped.
+ * Follows the control log into a {@link StateRelay}, and appends to it. It is opening, loading, following or stopped.
  * It doesn't get as far as following while the log is lost or is another one, and stops if it comes to that later. If
  * the log has only lost its end, it keeps its state and waits for a {@link Resumption}.
  * Everything here runs on the loop.
@@ -54,7 +54,7 @@ final class ControlLog {
     private final LogAdmin admin;
     private final Founding founding;
     private final Resumption resumption;
-    private final StateFeed feed;
+    private final StateRelay feed;
     private final Rulings rulings;
     private final CompletableFuture<String> refusal;
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
@@ -89,11 +89,11 @@ final class ControlLog {
         this.founding = founding;
         this.resumption = new Resumption(loop, log, founding.witnesses());
         this.refusal = founding.refusal();
-        this.feed = new StateFeed(loop, ControlFold.EMPTY);
+        this.feed = new StateRelay(loop, ControlFold.EMPTY);
         this.rulings = new Rulings(loop, this);
     }
 
-    StateFeed feed() {
+    StateRelay feed() {
         return feed;
     }
 

@@ -11,9 +11,9 @@ import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

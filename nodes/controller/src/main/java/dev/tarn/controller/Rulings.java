@@ -3,7 +3,7 @@ package dev.tarn.controller;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.Ruling;
+import dev.tarn.protocol.rules.Ruling;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

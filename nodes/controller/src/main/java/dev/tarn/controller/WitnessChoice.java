@@ -10,7 +10,7 @@ import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.WitnessRules;
+import dev.tarn.protocol.rules.WitnessRules;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

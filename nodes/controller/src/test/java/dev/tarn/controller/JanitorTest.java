@@ -16,7 +16,7 @@ import dev.tarn.proto.Decision;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,10 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.gateway.connection.GatewayLimits;
+import dev.tarn.gateway.datasets.ClusterDatasets;
+import dev.tarn.gateway.redis.RedisCluster;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import dev.tarn.net.NettyLanes;

@@ -1,5 +1,15 @@
 package dev.tarn.gateway;
 
+import dev.tarn.gateway.connection.CallerConnection;
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.gateway.connection.GatewayLimits;
+import dev.tarn.gateway.connection.GatewayResources;
+import dev.tarn.gateway.datasets.Datasets;
+import dev.tarn.gateway.datasets.Management;
+import dev.tarn.gateway.http.BrowserGuard;
+import dev.tarn.gateway.http.HttpConnection;
+import dev.tarn.gateway.redis.RedisCluster;
+import dev.tarn.gateway.redis.RedisConnection;
 import dev.tarn.net.Sockets;
 import dev.tarn.net.Tls;
 import dev.tarn.protocol.ErrorCode;

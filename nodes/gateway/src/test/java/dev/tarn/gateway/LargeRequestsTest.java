@@ -9,6 +9,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
 import dev.tarn.gateway.arrow.ArrowStream;
+import dev.tarn.gateway.connection.BufferBudget;
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.gateway.connection.GatewayLimits;
+import dev.tarn.gateway.connection.ReplyRoom;
+import dev.tarn.gateway.http.HttpCalls;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
@@ -101,7 +106,7 @@ class LargeRequestsTest {
                         Json.parse("{\"writes\":[" + writes + "]}"),
                         new CallerSocket(null) {
                             @Override
-                            Optional<TarnException> refusalIfGone() {
+                            public Optional<TarnException> refusalIfGone() {
                                 return Optional.empty();
                             }
                         },

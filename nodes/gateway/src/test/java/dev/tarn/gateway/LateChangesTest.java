@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.gateway.connection.Spill;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;

@@ -8,6 +8,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import dev.tarn.client.Session;
+import dev.tarn.gateway.connection.BufferBudget;
+import dev.tarn.gateway.connection.GatewayLimits;
+import dev.tarn.gateway.connection.GatewayResources;
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
 import java.net.Socket;

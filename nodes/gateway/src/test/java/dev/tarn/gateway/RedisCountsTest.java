@@ -6,6 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
+import dev.tarn.gateway.connection.ReplyRoom;
+import dev.tarn.gateway.datasets.SessionTable;
+import dev.tarn.gateway.redis.RedisKey;
+import dev.tarn.gateway.redis.RedisRows;
+import dev.tarn.gateway.redis.RedisSessions;
+import dev.tarn.gateway.redis.RivalLine;
+import dev.tarn.gateway.redis.RivalWrite;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.StreamRecord;
 import java.io.BufferedReader;

@@ -2,6 +2,9 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.gateway.connection.GatewayLimits;
+import dev.tarn.gateway.redis.RedisCluster;
 import dev.tarn.net.Sockets;
 import dev.tarn.protocol.TarnException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -61,7 +64,7 @@ final class TestGateway implements AutoCloseable {
                 datasets,
                 channel -> new CallerSocket(channel) {
                     @Override
-                    Optional<TarnException> refusalIfGone() {
+                    public Optional<TarnException> refusalIfGone() {
                         return seesClosing ? super.refusalIfGone() : Optional.empty();
                     }
                 },

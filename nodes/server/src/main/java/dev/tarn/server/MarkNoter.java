@@ -6,7 +6,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.NoteMarks;
 import dev.tarn.proto.Reply;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.server.work.Activity;
 import java.util.HashSet;
 import java.util.Set;

@@ -18,21 +18,21 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.PurgeGoals;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.StateFollower;
-import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.rules.WitnessRules;
 import dev.tarn.protocol.runtime.CallHandler;
-import dev.tarn.server.feed.ControlWatch;
-import dev.tarn.server.feed.EmbeddedBudgets;
-import dev.tarn.server.feed.FeedServer;
-import dev.tarn.server.feed.LogEnds;
+import dev.tarn.protocol.state.StateFollower;
+import dev.tarn.protocol.state.StateSources;
 import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Holder;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.replication.ControlWatch;
+import dev.tarn.server.replication.EmbeddedBudgets;
+import dev.tarn.server.replication.LogEnds;
+import dev.tarn.server.replication.ReplicationServer;
 import dev.tarn.server.space.ErasureAnswers;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.Room;
@@ -43,7 +43,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.Base;
+import dev.tarn.store.base.Base;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,7 +89,7 @@ public final class ServerCore implements CallHandler {
     private final LogEnds logEnds;
     private final boolean relay;
     private final Replicas replicas;
-    private final FeedServer feeds;
+    private final ReplicationServer feeds;
     private final Checkpointer checkpointer;
     private final Resealer resealer;
     private final Rewriter rewriter;
@@ -166,7 +166,7 @@ public final class ServerCore implements CallHandler {
                 control::refresh);
         replicas = new Replicas(host);
         remains = new ServerRemains(host, activity, replicas, new PurgeGoals());
-        feeds = new FeedServer(resources, replicas, outbound, embedded);
+        feeds = new ReplicationServer(resources, replicas, outbound, embedded);
         Errands errands = new Errands(node, resources, control::state);
         silentWriters = new SilentWriters(errands, replicas);
         markNoter =
@@ -240,7 +240,7 @@ public final class ServerCore implements CallHandler {
 
     @Override
     public void sent(Reply reply) {
-        Base.recycle(reply.getBaseFeed());
+        Base.recycle(reply.getBaseReply());
     }
 
     private void reportSoon() {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.StreamFeed;
-import dev.tarn.server.feed.EmbeddedBudgets;
+import dev.tarn.proto.StreamReply;
+import dev.tarn.server.replication.EmbeddedBudgets;
 import dev.tarn.server.work.Budget.Load;
 import dev.tarn.server.work.Budget.Use;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ class EmbeddedBudgetsTest {
             call.get().whenComplete((reply, failure) -> {
                 replies += failure == null ? 1 : 0;
                 bytes += failure == null ? reply.getSerializedSize() : 0;
-                rationed += failure != null || reply.getStreamFeed().getRationed() ? 1 : 0;
+                rationed += failure != null || reply.getStreamReply().getRationed() ? 1 : 0;
                 loop.execute(() -> ask(call));
             });
         }
@@ -98,7 +98,7 @@ class EmbeddedBudgetsTest {
     /** It takes a millisecond. */
     private Supplier<CompletableFuture<Reply>> step(int bytes) {
         Reply reply = Reply.newBuilder()
-                .setStreamFeed(StreamFeed.newBuilder().setChunk(ByteString.copyFrom(new byte[bytes])))
+                .setStreamReply(StreamReply.newBuilder().setChunk(ByteString.copyFrom(new byte[bytes])))
                 .build();
         return () -> {
             CompletableFuture<Reply> done = new CompletableFuture<>();

@@ -3,7 +3,7 @@ package dev.tarn.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.server.feed.Timing;
+import dev.tarn.server.replication.Timing;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;

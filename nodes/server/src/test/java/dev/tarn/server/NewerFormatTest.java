@@ -13,7 +13,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.LittleEndian;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.space.ServerDisk;
 import java.io.IOException;

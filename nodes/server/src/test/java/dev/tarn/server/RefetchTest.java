@@ -11,10 +11,10 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamState;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamState;
+import dev.tarn.store.stream.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -253,9 +253,11 @@ class RefetchTest {
     private static void asAnEarlierReleaseLeftIt(TestServer server) throws IOException {
         server.stop();
         Path dir = streamDir(server);
-        FeedChunkBuilder compacted = new FeedChunkBuilder(0);
+        StreamChunkBuilder compacted = new StreamChunkBuilder(0);
         StreamStore whole = StreamStore.open(dir, 1 << 20);
-        whole.readFeed(0, 1 << 20).entries(StoredWrites.FOLDED).stream().skip(1).forEach(compacted::add);
+        whole.readChunk(0, 1 << 20).entries(StoredWrites.FOLDED).stream()
+                .skip(1)
+                .forEach(compacted::add);
         StreamState end = whole.state();
         whole.delete();
         try (StreamStore store = StreamStore.open(dir, 1 << 20)) {

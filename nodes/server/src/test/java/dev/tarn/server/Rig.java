@@ -28,10 +28,10 @@ import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.state.StateRelay;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class Rig implements AutoCloseable {
     long logTurnBytesPerSecond;
 
     private final Map<String, TestServer> servers = new LinkedHashMap<>();
-    private final StateFeed control = new StateFeed(loop, ControlFold.EMPTY);
+    private final StateRelay control = new StateRelay(loop, ControlFold.EMPTY);
     private final ClusterState.Builder state = ControlFold.EMPTY.toBuilder();
 
     Rig(Path dir, DatasetSpec.Builder spec) {

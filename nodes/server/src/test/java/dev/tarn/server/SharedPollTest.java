@@ -9,7 +9,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.PollStreams;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
-import dev.tarn.store.FeedChunk;
+import dev.tarn.store.stream.StreamChunk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -77,7 +77,8 @@ class SharedPollTest {
                 .getRepliesList();
 
         assertThat(replies).extracting(Reply::hasFailure).containsExactly(true, true, true, false);
-        assertThat(FeedChunk.parse(replies.getLast().getStreamFeed().getChunk()).from())
+        assertThat(StreamChunk.parse(replies.getLast().getStreamReply().getChunk())
+                        .from())
                 .isZero();
     }
 

@@ -1,7 +1,7 @@
 package dev.tarn.client.control;
 
-import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.state.StateFollower;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

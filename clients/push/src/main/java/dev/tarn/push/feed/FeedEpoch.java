@@ -9,8 +9,8 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -9,7 +9,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

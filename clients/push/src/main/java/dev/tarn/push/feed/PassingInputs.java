@@ -3,7 +3,7 @@ package dev.tarn.push.feed;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Mark;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;

@@ -7,8 +7,8 @@ import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.Map;
 import java.util.Objects;
 

@@ -3,7 +3,7 @@ package dev.tarn.push.feed;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.FeedOrBuilder;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -8,7 +8,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.SavedWrites;
-import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;

@@ -30,7 +30,7 @@ public final class AbortReasons {
     }
 
     /** For the record that starts format 5. Purges then wait until the control log has been trimmed past it, since the state lists only the last few failures. */
-    static void dropEarlier(ClusterState.Builder state) {
+    public static void dropEarlier(ClusterState.Builder state) {
         state.build().getDatasetsMap().forEach((name, before) -> {
             Dataset.Builder dataset = before.toBuilder();
             for (Push.Builder push : dataset.getPushesBuilderList()) {

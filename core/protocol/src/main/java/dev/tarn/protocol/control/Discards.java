@@ -9,6 +9,7 @@ import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Discard;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.rules.Rejections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,7 +44,8 @@ public final class Discards {
     }
 
     /** An export says what its rows lack, and any other push goes on from the version before. */
-    static void begin(Dataset.Builder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
+    public static void begin(
+            Dataset.Builder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
         List<Long> cuts = push.getRowCutsCount() > 0 ? push.getRowCutsList() : cut;
         List<Discard> all = new ArrayList<>();
         if (begin.getDiscardsFromCount() > 0) {

@@ -4,6 +4,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /**

@@ -7,6 +7,9 @@ import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Generation;
 import dev.tarn.proto.Mark;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.Rejections;
+import dev.tarn.protocol.rules.RollbackRules;
 
 /**
  * A log that has lost its end gives those offsets out again. So each accepted loss starts a generation, and a record's
@@ -14,7 +17,7 @@ import dev.tarn.proto.Mark;
  */
 public final class Generations {
     /** A get has 47 bits for a position. */
-    static final int MOST = 127;
+    public static final int MOST = 127;
 
     private static final int OFFSET_BITS = 40;
 
@@ -79,7 +82,7 @@ public final class Generations {
         return losses <= dataset.getLossesAccepted() - (dataset.getLossUnmarked() ? 1 : 0);
     }
 
-    static void begin(ClusterStateOrBuilder state, Dataset.Builder dataset, Command marked) {
+    public static void begin(ClusterStateOrBuilder state, Dataset.Builder dataset, Command marked) {
         if (dataset.getLossUnmarked() && marked.getLossMarked() == dataset.getLossesAccepted()) {
             if (marked.getGeneration().getStartsCount() != dataset.getSpec().getPartitions()) {
                 throw Rejections.invalid("A generation needs a start in each partition");

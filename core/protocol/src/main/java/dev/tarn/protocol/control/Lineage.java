@@ -5,6 +5,7 @@ import dev.tarn.proto.Claim;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.LogPosition;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /**
@@ -66,7 +67,7 @@ public final class Lineage {
         return logId == 0 ? "one without an identity" : "%016x".formatted(logId);
     }
 
-    static void addClaim(ClusterState.Builder state, long offset, long nonce) {
+    public static void addClaim(ClusterState.Builder state, long offset, long nonce) {
         state.addClaims(Claim.newBuilder().setOffset(offset).setNonce(nonce));
         if (state.getClaimsCount() > CLAIMS_KEPT) {
             state.removeClaims(0);

@@ -9,6 +9,9 @@ import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.Rejections;
 
 /**
  * Refuses clients and nodes from before release 0.4.0, and those calls of 0.4.0 that would go wrong. A program is known by the
@@ -34,7 +37,7 @@ public final class OldPrograms {
     }
 
     /** Such a state comes from the disk or the answer of a program of release 0.4.0, and this release must not go on from it. */
-    static boolean wasAltered(ClusterState state) {
+    public static boolean wasAltered(ClusterState state) {
         return state.getDatasetsMap().values().stream().anyMatch(Dataset::getPastLastRelease);
     }
 
@@ -66,7 +69,7 @@ public final class OldPrograms {
      * A client of 0.1.0 writes on by the state that it has, whatever its polls get. So it is first given one without
      * datasets. That isn't fresh, so a server of that release deletes nothing for it.
      */
-    static Reply answer(SyncState sync) {
+    public static Reply answer(SyncState sync) {
         if (sync.hasPosition() || sync.getNextOffset() == 0 || sync.getNextOffset() >= LAST_OFFSET) {
             throw refusal();
         }

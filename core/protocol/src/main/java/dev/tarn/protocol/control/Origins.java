@@ -12,6 +12,9 @@ import dev.tarn.proto.KeptLoss;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushOrBuilder;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.rules.Checkpoints;
+import dev.tarn.protocol.rules.Patches;
+import dev.tarn.protocol.rules.PushRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -104,7 +107,8 @@ public final class Origins {
     }
 
     /** A layer goes on from the version before, as far as its own data is recent enough. A backup says by itself which ids it has. */
-    static void begin(DatasetOrBuilder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
+    public static void begin(
+            DatasetOrBuilder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
         Push source = base(dataset, before);
         Exported export = begin.getExported();
         boolean isOfSource = export.getWrites().getDatasetId() == dataset.getId()
@@ -123,7 +127,7 @@ public final class Origins {
         }
     }
 
-    static void beginMerge(DatasetOrBuilder dataset, Push.Builder merge, Version current) {
+    public static void beginMerge(DatasetOrBuilder dataset, Push.Builder merge, Version current) {
         Push oldest = Patches.of(dataset, current).get(0);
         merge.addAllKeptLosses(losses(dataset, current, oldest)).setIdsOrigin(oldest.getIdsOrigin());
     }

@@ -6,6 +6,7 @@ import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
+import dev.tarn.protocol.rules.Rejections;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;

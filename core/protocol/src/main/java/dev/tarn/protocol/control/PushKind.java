@@ -1,6 +1,8 @@
 package dev.tarn.protocol.control;
 
 import dev.tarn.proto.PushOrBuilder;
+import dev.tarn.protocol.rules.Restores;
+import dev.tarn.protocol.rules.Rewrites;
 
 /** What a push's rows are. */
 public enum PushKind {

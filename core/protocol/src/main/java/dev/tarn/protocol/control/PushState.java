@@ -43,7 +43,7 @@ public enum PushState {
     }
 
     /** Keeps the result of a faulty rule out of the log. */
-    static void checkSteps(Dataset before, Dataset after) {
+    public static void checkSteps(Dataset before, Dataset after) {
         for (Push push : after.getPushesList()) {
             PushState was = States.push(before, push.getId()).map(PushState::of).orElse(WRITING);
             Verify.verify(

@@ -18,6 +18,12 @@ import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
+import dev.tarn.protocol.rules.DatasetRules;
+import dev.tarn.protocol.rules.KeyCounts;
+import dev.tarn.protocol.rules.Patches;
+import dev.tarn.protocol.rules.PushRules;
+import dev.tarn.protocol.rules.PushSchemas;
+import dev.tarn.protocol.rules.Rejections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -428,7 +434,7 @@ public final class States {
     }
 
     /** Release 0.3.0 restores what a backup has beyond rows through the stream. */
-    static void requireNotStreamed(DatasetOrBuilder dataset) {
+    public static void requireNotStreamed(DatasetOrBuilder dataset) {
         if (dataset.getStreamed()) {
             throw Rejections.conflict("The backup has streamed writes, and "
                     + dataset.getSpec().getName() + " has taken others. Restore it into a new dataset, and start"

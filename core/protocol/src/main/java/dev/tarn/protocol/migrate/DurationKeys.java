@@ -12,8 +12,8 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.PushSchemas;
 import java.util.Set;
 
 /**

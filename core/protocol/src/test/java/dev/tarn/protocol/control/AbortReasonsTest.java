@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LedgerState;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
+import dev.tarn.protocol.rules.ControlFold;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 

@@ -9,15 +9,15 @@ import dev.tarn.proto.OffsetUpdates;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.EntryLayout;
-import dev.tarn.store.FeedChunk;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.SegmentChain;
-import dev.tarn.store.SegmentChain.Place;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamEntry.Kind;
-import dev.tarn.store.StreamLayout;
-import dev.tarn.store.StreamState;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.SegmentChain;
+import dev.tarn.store.stream.SegmentChain.Place;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry.Kind;
+import dev.tarn.store.stream.StreamLayout;
+import dev.tarn.store.stream.StreamState;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ public final class Format1Upgrade {
             chain.note(INEXACT);
         }
         chain.replace(segmentBytes, store -> write(store, end));
-        LOG.info("{} is now in format {}", directory, FeedChunk.FORMAT);
+        LOG.info("{} is now in format {}", directory, StreamChunk.FORMAT);
     }
 
     private void note(byte[] bytes, int entry, Place place) {
@@ -135,7 +135,7 @@ public final class Format1Upgrade {
     }
 
     private void write(StreamStore store, StreamState end) {
-        FeedChunkBuilder chunk = new FeedChunkBuilder(0);
+        StreamChunkBuilder chunk = new StreamChunkBuilder(0);
         next = end.trim();
         do {
             sort();
@@ -144,7 +144,7 @@ public final class Format1Upgrade {
                     if (chunk.size() >= CHUNK_BYTES) {
                         // A replica that copies up to here lacks fields that were set again later.
                         store.apply(chunk.finishDerived(next, end.position()));
-                        chunk = new FeedChunkBuilder(next);
+                        chunk = new StreamChunkBuilder(next);
                     }
                     add(write, chunk);
                     next = write.offset() + 1;
@@ -165,7 +165,7 @@ public final class Format1Upgrade {
         return true;
     }
 
-    private void add(Write write, FeedChunkBuilder chunk) {
+    private void add(Write write, StreamChunkBuilder chunk) {
         byte[] entry = chain.entry(write.place());
         if (entry[EntryLayout.KIND_AT] == COMPOSED) {
             add(unsafeWrap(StreamLayout.key(entry, 0)), write.offset(), composed(entry, 0), chunk);
@@ -174,7 +174,7 @@ public final class Format1Upgrade {
         }
     }
 
-    private void add(ByteString key, long offset, ComposedValue composed, FeedChunkBuilder chunk) {
+    private void add(ByteString key, long offset, ComposedValue composed, StreamChunkBuilder chunk) {
         for (OffsetUpdates update : composed.getUpdatesList()) {
             if (update.getOffset() == offset) {
                 Delta.Builder delta = StoredWrites.setting(update.getUpdates(), UnaryOperator.identity());

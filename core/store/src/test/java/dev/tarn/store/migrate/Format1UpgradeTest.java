@@ -3,8 +3,8 @@ package dev.tarn.store.migrate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.store.FeedChunk;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,19 +19,19 @@ class Format1UpgradeTest {
 
     @Test
     void moreWritesThanTheHeapHoldsAreRewrittenAlike(@TempDir Path dir) throws IOException {
-        FeedChunk atOnce = rewrite(dir.resolve("at-once"), 1_000);
+        StreamChunk atOnce = rewrite(dir.resolve("at-once"), 1_000);
         assertThat(atOnce.entries()).hasSizeGreaterThan(4);
         for (int writes = 2; writes <= 4; writes++) {
             assertThat(rewrite(dir.resolve("by-" + writes), writes).encoded()).isEqualTo(atOnce.encoded());
         }
     }
 
-    private static FeedChunk rewrite(Path dir, int writesAtOnce) throws IOException {
+    private static StreamChunk rewrite(Path dir, int writesAtOnce) throws IOException {
         Files.copy(SEGMENT, Files.createDirectory(dir).resolve(SEGMENT.getFileName()));
         Format1Upgrade.runIfNeeded(dir, SEGMENT_BYTES, writesAtOnce);
         try (StreamStore store = StreamStore.open(dir, SEGMENT_BYTES)) {
             assertThat(store.wasRewrittenInexactly()).isFalse();
-            return requireNonNull(store.readFeed(0, SEGMENT_BYTES));
+            return requireNonNull(store.readChunk(0, SEGMENT_BYTES));
         }
     }
 }

@@ -25,13 +25,13 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.protocol.state.StateRelay;
 import dev.tarn.security.Authority;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -59,10 +59,10 @@ final class LargeRegion implements Transport {
     private static final List<String> REGIONS = List.of("east", "central", "west");
     private static final String DATASET = "wide";
 
-    private final StateFeed feed;
+    private final StateRelay feed;
     private volatile boolean changesEnded;
 
-    private LargeRegion(StateFeed feed) {
+    private LargeRegion(StateRelay feed) {
         this.feed = feed;
     }
 
@@ -99,7 +99,7 @@ final class LargeRegion implements Transport {
                 NettyLanes lanes =
                         new NettyLanes(sockets, 2, server -> inZone.contains(server) ? zoneAddress : address);
                 KafkaLog log = new KafkaLog(cluster, "east")) {
-            LargeRegion region = new LargeRegion(new StateFeed(control, state()));
+            LargeRegion region = new LargeRegion(new StateRelay(control, state()));
             control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
             try (TarnClient client = TarnClient.start(
                     cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {

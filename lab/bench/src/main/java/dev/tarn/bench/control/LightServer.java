@@ -11,17 +11,17 @@ import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
-import dev.tarn.protocol.control.StateFeed;
-import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.rules.WitnessRules;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.protocol.state.StateFollower;
+import dev.tarn.protocol.state.StateRelay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,7 @@ final class LightServer implements CallHandler {
     /** @param relayFold null unless it is a relay */
     LightServer(
             NodeConfig node,
-            StateFeed.@Nullable Fold relayFold,
+            StateRelay.@Nullable Fold relayFold,
             List<String> sources,
             Loop loop,
             Transport transport,
@@ -61,7 +61,7 @@ final class LightServer implements CallHandler {
         this.holdings = holdings;
         follower = relayFold == null
                 ? new StateFollower(loop, new OffsetsOnly(transport), () -> sources, ControlFold.EMPTY)
-                : new StateFollower(loop, transport, () -> sources, new StateFeed(loop, ControlFold.EMPTY, relayFold));
+                : new StateFollower(loop, transport, () -> sources, new StateRelay(loop, ControlFold.EMPTY, relayFold));
     }
 
     /** @param phaseMs when in each period it reports */

@@ -47,8 +47,8 @@ class LadderTest {
         String samples = """
                         swapper [003]  ffffffff81e0 pv_native_safe_halt ([kernel.kallsyms])
                 tarn-listener-1 [003]  ffffffff81e1 try_to_wake_up ([kernel.kallsyms])
-                tarn-listener-1 [003]      7f00 void dev.tarn.store.Probe.find(io.netty.buffer.ByteBuf) (/tmp/perf-1.map)
-                tarn-listener-2 [004]      7f01 dev.tarn.store.Probe dev.tarn.server.Read.open(int) (/tmp/perf-2.map)
+                tarn-listener-1 [003]      7f00 void dev.tarn.store.lookup.Probe.find(io.netty.buffer.ByteBuf) (/tmp/perf-1.map)
+                tarn-listener-2 [004]      7f01 dev.tarn.store.lookup.Probe dev.tarn.server.Read.open(int) (/tmp/perf-2.map)
                     tarn-live-1 [003]      7f02 Interpreter (/tmp/perf-1.map)
                 """;
 

@@ -19,7 +19,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.WitnessRules;
+import dev.tarn.protocol.rules.WitnessRules;
 import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -34,7 +34,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.security.Keyring;
-import dev.tarn.store.FeedChunk;
+import dev.tarn.store.stream.StreamChunk;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -196,11 +196,11 @@ class SecurityIT {
                         new NettyTransport(new ClusterConfig(as("admin").id(), List.of()), 1)) {
             Call.Builder call = Call.newBuilder();
             Call ownFeed = call.setFetchStream(FetchStream.newBuilder()
-                            .setFormat(FeedChunk.FORMAT)
+                            .setFormat(StreamChunk.FORMAT)
                             .setLossesAccepted(0)
                             .setDatasetId(adsId))
                     .build();
-            assertThat(call(reader, server, ownFeed).join().hasStreamFeed()).isTrue();
+            assertThat(call(reader, server, ownFeed).join().hasStreamReply()).isTrue();
             assertThat(failureOf(call(plain, server, ownFeed)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
             assertForbidden(call(
                     reader,

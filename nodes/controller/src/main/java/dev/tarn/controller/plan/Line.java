@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.Readiness.Standing;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.rules.Rewrites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

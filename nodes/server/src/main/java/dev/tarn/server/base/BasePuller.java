@@ -4,7 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.OffsetBlock;
@@ -14,21 +14,21 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.StreamRecords;
-import dev.tarn.server.feed.PeerReader;
-import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.HostedStream;
 import dev.tarn.server.host.ReplicaState;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.server.replication.PeerReader;
+import dev.tarn.server.replication.Timing;
 import dev.tarn.server.source.PeerSurvey;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
-import dev.tarn.store.Base;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.stream.StreamStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -217,7 +217,7 @@ final class BasePuller {
         by.when(
                 open.next(),
                 records -> {
-                    BaseFeed feed = asFeed(records);
+                    BaseReply feed = asFeed(records);
                     long dueMs = host.nowMs() + (sparesDonor ? host.logTurn().chargeMs(feed.getSerializedSize()) : 0);
                     host.count(Count.BASE_REREAD, beganAsRebuild && !sparesDonor ? feed.getSerializedSize() : 0);
                     budgeted(
@@ -240,8 +240,8 @@ final class BasePuller {
         }
     }
 
-    private static BaseFeed asFeed(List<LogRecord> records) {
-        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(records.getLast().offset() + 1);
+    private static BaseReply asFeed(List<LogRecord> records) {
+        BaseReply.Builder feed = BaseReply.newBuilder().setTo(records.getLast().offset() + 1);
         records.forEach(record -> feed.addBlocks(OffsetBlock.newBuilder()
                 .setOffset(record.offset())
                 .setBlock(UnsafeByteOperations.unsafeWrap(record.array(), 0, record.length()))));
@@ -254,7 +254,7 @@ final class BasePuller {
         Call probe = call(fetch().setProbe(true).setWaitMs(waitMs));
         reading.when(
                 host.resources().live().transport().call(peer, probe, waitMs + Timing.POLL_TIMEOUT_MS),
-                reply -> copy(peer, reply.getBaseFeed().getTo()),
+                reply -> copy(peer, reply.getBaseReply().getTo()),
                 failure -> leave());
     }
 
@@ -273,12 +273,12 @@ final class BasePuller {
     }
 
     /** While the push writes more, the next chunk is left to fill. */
-    private boolean fetchesOn(BaseFeed last) {
+    private boolean fetchesOn(BaseReply last) {
         return last.getBlocksCount() > 0
                 && (source instanceof Source.Donor || hosted.push().hasManifest());
     }
 
-    private CompletableFuture<BaseFeed> fetchBlocks(Activity by, String peer) {
+    private CompletableFuture<BaseReply> fetchBlocks(Activity by, String peer) {
         FetchBase.Builder fetch = fetch().setRebuild(use() == Budget.Use.REBUILD);
         ReplyArrays arrays = replica.owner().replyArrays();
         byte[] room = arrays.take();
@@ -287,12 +287,12 @@ final class BasePuller {
                 .transport()
                 .call(peer, call(fetch), Timing.BULK_TIMEOUT_MS, room)
                 .thenComposeAsync(
-                        reply -> append(by, fetch.getFrom(), reply.getBaseFeed(), () -> arrays.giveBack(room)),
+                        reply -> append(by, fetch.getFrom(), reply.getBaseReply(), () -> arrays.giveBack(room)),
                         host.resources().loop());
     }
 
     /** @param then runs in the job, once the base has the blocks */
-    private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed, Runnable then) {
+    private CompletableFuture<BaseReply> append(Activity by, long from, BaseReply feed, Runnable then) {
         Push push = hosted.push();
         StreamStore served = replica.hostedStream()
                 .filter(_ -> States.running(push))
@@ -316,7 +316,7 @@ final class BasePuller {
                 });
     }
 
-    private void budgeted(Count from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
+    private void budgeted(Count from, Supplier<CompletableFuture<BaseReply>> step, Consumer<BaseReply> next) {
         Activity by = reading;
         inStep = true;
         by.when(
@@ -326,7 +326,7 @@ final class BasePuller {
                                 replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> by.start(step),
-                                BaseFeed::getSerializedSize),
+                                BaseReply::getSerializedSize),
                 feed -> {
                     inStep = false;
                     host.count(from, feed.getSerializedSize());

@@ -4,7 +4,7 @@ import dev.tarn.server.host.Host;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.space.Sweeper;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.SpareBase;
+import dev.tarn.store.base.SpareBase;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

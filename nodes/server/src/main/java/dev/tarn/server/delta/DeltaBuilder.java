@@ -5,7 +5,7 @@ import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.records.Totals;
-import dev.tarn.store.StoredWrites;
+import dev.tarn.store.stream.StoredWrites;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Applies one key's writes to its delta, in the log's order. This is what a write means; it needs no schema. */
-final class DeltaBuilder {
+public final class DeltaBuilder {
     /** All but the changes. */
     private Delta head;
 
@@ -32,7 +32,7 @@ final class DeltaBuilder {
      * @param pushedOrder of that row, if the dataset has an order column
      * @param losesTie whether a put's row gives way to the key's row of the same order
      */
-    DeltaBuilder(
+    public DeltaBuilder(
             Delta start,
             BooleanSupplier pushed,
             Supplier<OptionalLong> pushedOrder,
@@ -60,7 +60,7 @@ final class DeltaBuilder {
     }
 
     /** False, with nothing changed, if the write is older than the row, or needs one and finds none. */
-    boolean apply(StoredWrite stored) {
+    public boolean apply(StoredWrite stored) {
         Delta write = stored.getDelta();
         if (stored.hasRestoredBy()) {
             Delta.Builder merged = head.toBuilder()
@@ -121,7 +121,7 @@ final class DeltaBuilder {
         }
     }
 
-    Delta build() {
+    public Delta build() {
         Delta.Builder delta = head.toBuilder();
         changes.values().forEach(delta::addChanges);
         return delta.build();

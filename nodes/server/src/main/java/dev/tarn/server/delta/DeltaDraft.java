@@ -14,12 +14,14 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
-import dev.tarn.store.DiscardedIds;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.Lookup.ColdPagePolicy;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamEntry;
-import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.server.rows.Layers;
+import dev.tarn.server.rows.RowReader;
+import dev.tarn.store.ids.DiscardedIds;
+import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry;
+import dev.tarn.store.stream.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deltas that some writes change, on their way into one chunk. Each is written once, however many writes it took. */
-final class DeltaDraft {
+public final class DeltaDraft {
     /** Appended items are joined into parts of up to this size, each about twice the next, as runs are in an LSM tree. */
     private static final int JOINED_BYTES = 1 << 20;
 
@@ -60,15 +62,15 @@ final class DeltaDraft {
      *
      * @param inlineBytes a larger part lies apart from its delta
      */
-    record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {
-        static Rules of(Dataset dataset, int inlineBytes) {
+    public record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {
+        public static Rules of(Dataset dataset, int inlineBytes) {
             DatasetCodec codec = DatasetCodec.of(dataset);
             String orderBy = dataset.getSpec().getOrderBy();
             return new Rules(codec, orderBy.isEmpty() ? null : codec.orderColumn(orderBy), inlineBytes);
         }
     }
 
-    DeltaDraft(Layers layers, Rules rules, DiscardedIds discarded) {
+    public DeltaDraft(Layers layers, Rules rules, DiscardedIds discarded) {
         this.discarded = discarded;
         this.layers = layers;
         this.rules = rules;
@@ -93,7 +95,7 @@ final class DeltaDraft {
         return completeAt;
     }
 
-    void add(StreamEntry entry) {
+    public void add(StreamEntry entry) {
         if (layers.beneath().patch() && !reader.isNamed(entry.key())) {
             return;
         }
@@ -137,13 +139,13 @@ final class DeltaDraft {
     }
 
     /** Takes a put or a delete that the stream store doesn't hold. */
-    void replace(StreamEntry entry) {
+    public void replace(StreamEntry entry) {
         ByteString key = ByteString.copyFrom(entry.key());
         changed.put(key, builder(key, StoredWrites.delta(entry)));
     }
 
     /** In place of {@link #writeTo}: each key's delta, with its new parts inline. */
-    Map<ByteString, StreamEntry> entries() {
+    public Map<ByteString, StreamEntry> entries() {
         Map<ByteString, StreamEntry> entries = new LinkedHashMap<>();
         changed.forEach((key, delta) -> entries.put(
                 key,
@@ -257,7 +259,7 @@ final class DeltaDraft {
         return order == null ? OptionalLong.empty() : order.ofValue(known(row));
     }
 
-    void writeTo(FeedChunkBuilder chunk) {
+    void writeTo(StreamChunkBuilder chunk) {
         changed.forEach((key, builder) -> {
             Delta.Builder shortened = builder.build().toBuilder();
             boolean crowded = isCrowded(shortened);
@@ -306,7 +308,7 @@ final class DeltaDraft {
     }
 
     /** It takes no number of the delta before, which readers find until this one is indexed. */
-    private Delta setApart(ByteString key, Delta delta, Delta before, FeedChunkBuilder chunk) {
+    private Delta setApart(ByteString key, Delta delta, Delta before, StreamChunkBuilder chunk) {
         BitSet used = new BitSet();
         Deltas.parts(before).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
         if (before.getSerializedSize() > PIECE_BYTES) {

@@ -3,14 +3,15 @@ package dev.tarn.server.delta;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.rows.Layers;
+import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
-import dev.tarn.store.DiscardedIds;
-import dev.tarn.store.FeedChunk;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamEntry;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.ids.DiscardedIds;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 
 /**
@@ -77,7 +78,7 @@ public final class DeltaStore implements AutoCloseable {
         closeBehind = false;
         long goal = layers.stream().state().position();
         position = layers.stream().nextWith(StoredWrites.FOLDED, position);
-        FeedChunk chunk = layers.stream().readFeed(position, sizes.bulkChunk());
+        StreamChunk chunk = layers.stream().readChunk(position, sizes.bulkChunk());
         if (chunk != null) {
             fold(chunk, dataset);
         }
@@ -96,7 +97,7 @@ public final class DeltaStore implements AutoCloseable {
     }
 
     /** Takes the chunk that the stream has just stored, once it has caught up. If this fails, it may be called again. */
-    public void fold(FeedChunk chunk, Dataset dataset) {
+    public void fold(StreamChunk chunk, Dataset dataset) {
         completeAt = Math.max(completeAt, chunk.end().completeAt());
         // Past the cut the version is no longer kept, though this server may not have heard so.
         boolean kept = layers.stream().state().trim() <= layers.cut();
@@ -124,14 +125,14 @@ public final class DeltaStore implements AutoCloseable {
     private void write(DeltaDraft draft, long to) {
         completeAt = Math.max(completeAt, draft.completeAt());
         if (!draft.isEmpty()) {
-            FeedChunkBuilder chunk = new FeedChunkBuilder(store.state());
+            StreamChunkBuilder chunk = new StreamChunkBuilder(store.state());
             draft.writeTo(chunk);
             store.apply(chunk.finishDerived(to, completeAt));
         }
         position = to;
     }
 
-    static int inlineBytes(Sizes sizes) {
+    public static int inlineBytes(Sizes sizes) {
         return Math.min(MAX_INLINE_BYTES, sizes.liveChunk() / 16);
     }
 

@@ -8,8 +8,8 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Totals;
-import dev.tarn.store.LogClock;
-import dev.tarn.store.StoredWrites;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StoredWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +20,16 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about a {@link Delta}, and changes that no write makes. */
-final class Deltas {
+public final class Deltas {
     private Deltas() {}
 
     /** The clock must have seen the delta's last write. */
-    static boolean hasExpired(Delta delta, LogClock clock) {
+    public static boolean hasExpired(Delta delta, LogClock clock) {
         return delta.hasExpiresAtMs() && clock.expiry().highestMsSince(delta.getOffset()) >= delta.getExpiresAtMs();
     }
 
     /** What was streamed goes, with its order. A put or a delete still hides the pushed row, and a delete's order stays. */
-    static Delta expired(Delta delta) {
+    public static Delta expired(Delta delta) {
         Delta.Builder rest = emptied(delta).clearOrder().setHidesBase(delta.getHidesBase() || delta.getBaseExpires());
         return (delta.hasDeletedOrder() ? rest.setOrder(delta.getDeletedOrder()) : rest).build();
     }
@@ -40,7 +40,7 @@ final class Deltas {
     }
 
     /** Whether the value that the delta reads as tells its order. That of a delete doesn't, even after an addition. */
-    static boolean showsOrder(Delta delta, byte @Nullable [] value, DatasetCodec codec) {
+    public static boolean showsOrder(Delta delta, byte @Nullable [] value, DatasetCodec codec) {
         return !delta.hasOrder()
                 || (value != null
                         && codec.orderColumn()
@@ -48,12 +48,12 @@ final class Deltas {
                                 .equals(OptionalLong.of(delta.getOrder())));
     }
 
-    static boolean isOrderedDelete(Delta delta) {
+    public static boolean isOrderedDelete(Delta delta) {
         return delta.hasOrder() && delta.getHidesBase() && !delta.hasRow() && delta.getChangesCount() == 0;
     }
 
     /** With what a checkpoint of release 0.2.0 doesn't say, as far as that can be told. */
-    static Delta completed(Delta delta) {
+    public static Delta completed(Delta delta) {
         if (isOrderedDelete(delta)) {
             return delta.toBuilder().setDeletedOrder(delta.getOrder()).build();
         }
@@ -87,7 +87,7 @@ final class Deltas {
         return ids;
     }
 
-    static List<Part> parts(Delta delta) {
+    public static List<Part> parts(Delta delta) {
         List<Part> parts = new ArrayList<>();
         if (delta.hasRow()) {
             parts.add(delta.getRow());
@@ -96,7 +96,7 @@ final class Deltas {
         return parts;
     }
 
-    static Delta mapParts(Delta delta, UnaryOperator<Part> mapper) {
+    public static Delta mapParts(Delta delta, UnaryOperator<Part> mapper) {
         Delta.Builder mapped = delta.toBuilder();
         if (delta.hasRow()) {
             mapped.setRow(mapper.apply(delta.getRow()));
@@ -113,7 +113,7 @@ final class Deltas {
     }
 
     /** A stand-in that only lists the pieces of the delta's bytes. */
-    static Delta inPieces(Delta delta, int pieceBytes, UnaryOperator<Part> setApart) {
+    public static Delta inPieces(Delta delta, int pieceBytes, UnaryOperator<Part> setApart) {
         ByteString whole = delta.toByteString();
         // Readers of release 0.2.0 know no pieces. For this row they refuse the key as too large, until it is replaced.
         Delta.Builder standIn =

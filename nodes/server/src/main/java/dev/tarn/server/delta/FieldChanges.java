@@ -16,7 +16,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.RowEditor;
 import dev.tarn.records.ValueCodec;
-import dev.tarn.store.StoredWrites;
+import dev.tarn.store.stream.StoredWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lays a delta's changes over a row. */
-final class FieldChanges {
+public final class FieldChanges {
     private FieldChanges() {}
 
     /**
@@ -38,7 +38,7 @@ final class FieldChanges {
      *
      * @param ifUnfinished gives the result for a row that lacks a required field, which is otherwise absent too
      */
-    static byte @Nullable [] apply(
+    public static byte @Nullable [] apply(
             byte @Nullable [] row,
             Delta delta,
             Function<Part, ByteString> load,
@@ -79,7 +79,7 @@ final class FieldChanges {
     }
 
     /** The delta with its large changes to other fields replaced by sets of their types' smallest values. */
-    static Delta only(List<String> fields, Delta delta, DatasetCodec codec) {
+    public static Delta only(List<String> fields, Delta delta, DatasetCodec codec) {
         Set<String> wanted = fields.stream()
                 .flatMap(name -> Stream.concat(Stream.of(name), codec.updates().shownColumn(name).stream()))
                 .map(FieldChanges::caseless)
@@ -110,7 +110,7 @@ final class FieldChanges {
     }
 
     /** A checkpoint of format 1 kept the fields of a key that lacked a required one. */
-    static Delta afterUnfinished(byte[] row, Delta later) {
+    public static Delta afterUnfinished(byte[] row, Delta later) {
         List<FieldChange> changes = new ArrayList<>();
         for (OffsetUpdates set : StoredWrites.parse(
                         ComposedValue.parser(), unsafeWrap(row).substring(1))

@@ -6,7 +6,7 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.FieldPart;
-import dev.tarn.store.StoredWrites;
+import dev.tarn.store.stream.StoredWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -15,11 +15,11 @@ import java.util.function.Function;
  * Joins appended items into larger parts. A <em>run</em> is an array of one schema's items. Those of different schemas
  * may differ in type, so a part can hold several runs, and writers that take turns don't leave a part each.
  */
-final class ItemRuns {
+public final class ItemRuns {
     private ItemRuns() {}
 
     /** The runs of a list's parts, oldest first. Those that had a part to themselves stay where they lie. */
-    static List<FieldValue> expand(List<FieldValue> items, Function<Part, ByteString> load) {
+    public static List<FieldValue> expand(List<FieldValue> items, Function<Part, ByteString> load) {
         List<FieldValue> runs = new ArrayList<>();
         for (FieldValue part : items) {
             if (part.getRuns()) {

@@ -16,10 +16,10 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.FieldPart;
 import dev.tarn.records.StreamRecords;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.LogClock;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ public final class WriteEncoder {
      * @param repeat null unless its id came shortly before
      */
     public void add(
-            FeedChunkBuilder chunk,
+            StreamChunkBuilder chunk,
             StreamRecord record,
             long offset,
             LogClock clock,
@@ -123,7 +123,7 @@ public final class WriteEncoder {
     }
 
     /** It has no clock, so that the key can't expire between its pieces. What a schema tells isn't taken on trust. */
-    StoredWrite restoring(Restored restored, long offset) {
+    public StoredWrite restoring(Restored restored, long offset) {
         Delta.Builder delta = restored.getDelta().toBuilder().setOffset(offset);
         for (FieldChange.Builder change : delta.getChangesBuilderList()) {
             if (change.getTotalsCount() > 0) {

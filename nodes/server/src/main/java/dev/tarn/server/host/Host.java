@@ -2,8 +2,8 @@ package dev.tarn.server.host;
 
 import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.control.States;
-import dev.tarn.server.feed.LogEnds;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.replication.LogEnds;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Budget;

@@ -1,11 +1,11 @@
 package dev.tarn.server.host;
 
-import dev.tarn.server.feed.LogReader;
-import dev.tarn.server.feed.StreamWriter;
-import dev.tarn.server.feed.Timing;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.server.replication.LogReader;
+import dev.tarn.server.replication.StreamWriter;
+import dev.tarn.server.replication.Timing;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StreamStore;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;

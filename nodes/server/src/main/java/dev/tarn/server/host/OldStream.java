@@ -3,11 +3,11 @@ package dev.tarn.server.host;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.server.feed.LossCheck;
-import dev.tarn.server.feed.StreamPuller;
 import dev.tarn.server.migrate.Refetch;
+import dev.tarn.server.replication.LossCheck;
+import dev.tarn.server.replication.StreamPuller;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;

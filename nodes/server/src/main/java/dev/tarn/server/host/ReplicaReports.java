@@ -2,15 +2,15 @@ package dev.tarn.server.host;
 
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.server.base.HostedBase;
-import dev.tarn.server.feed.LogReader;
-import dev.tarn.server.feed.PeerReader;
-import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.ReplicaState.Copying;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Halted;
 import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.replication.LogReader;
+import dev.tarn.server.replication.PeerReader;
+import dev.tarn.server.replication.Timing;
 import dev.tarn.server.space.Room;
-import dev.tarn.store.StreamState;
+import dev.tarn.store.stream.StreamState;
 import java.util.Optional;
 
 /** Says how a replica stands, and why if it is stuck. */

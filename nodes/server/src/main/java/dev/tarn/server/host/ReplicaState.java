@@ -1,7 +1,7 @@
 package dev.tarn.server.host;
 
-import dev.tarn.server.feed.LogReader;
-import dev.tarn.server.feed.PeerReader;
+import dev.tarn.server.replication.LogReader;
+import dev.tarn.server.replication.PeerReader;
 import dev.tarn.server.source.SourceRule;
 import java.util.Locale;
 

@@ -6,9 +6,9 @@ import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.Base;
-import dev.tarn.store.FeedChunk;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.stream.StreamChunk;
+import dev.tarn.store.stream.StreamStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -143,7 +143,7 @@ final class Upkeep {
                 bytes += stream.diskBytes();
                 stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
                     // A version's deltas are closed when it is retired.
-                    FeedChunk chunk = streamStores(replica).contains(stream) ? stream.readFeed(cursor, most) : null;
+                    StreamChunk chunk = streamStores(replica).contains(stream) ? stream.readChunk(cursor, most) : null;
                     return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
                 }));
             }

@@ -2,9 +2,9 @@ package dev.tarn.server.migrate;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.StoredWrites;
-import dev.tarn.store.StreamEntry.Kind;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StoredWrites;
+import dev.tarn.store.stream.StreamEntry.Kind;
+import dev.tarn.store.stream.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

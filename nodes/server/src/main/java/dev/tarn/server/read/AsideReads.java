@@ -4,7 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.tarn.protocol.Limits;
-import dev.tarn.server.delta.LargeMerges;
+import dev.tarn.server.rows.LargeMerges;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

@@ -9,7 +9,7 @@ import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
-import dev.tarn.store.DerivedValues;
+import dev.tarn.store.lookup.DerivedValues;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;

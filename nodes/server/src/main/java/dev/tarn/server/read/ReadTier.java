@@ -1,7 +1,7 @@
 package dev.tarn.server.read;
 
 import dev.tarn.protocol.Limits;
-import dev.tarn.store.Lookup.ColdPagePolicy;
+import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
 
 /** Where a read is answered. It starts on the network thread, and only ever moves to a slower lane. */
 enum ReadTier {

@@ -5,7 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
@@ -15,17 +15,17 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.BlockTotals;
-import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
-import dev.tarn.store.Base;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.LogClock;
-import dev.tarn.store.StreamEntry;
-import dev.tarn.store.StreamStore;
+import dev.tarn.server.rows.Layers;
+import dev.tarn.store.base.Base;
 import dev.tarn.store.io.EntryCache;
+import dev.tarn.store.stream.LogClock;
+import dev.tarn.store.stream.StreamChunkBuilder;
+import dev.tarn.store.stream.StreamEntry;
+import dev.tarn.store.stream.StreamStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,7 +102,7 @@ final class RehearsalData implements Closeable {
             StreamEntry entry = random.nextInt(50) == 0
                     ? new StreamEntry(key, offset, StreamEntry.Kind.DELETE, new byte[0])
                     : new StreamEntry(key, offset, StreamEntry.Kind.PUT, smallValue());
-            stream.apply(new FeedChunkBuilder(offset).add(entry).finish(offset + 1, 1, LogClock.at(0)));
+            stream.apply(new StreamChunkBuilder(offset).add(entry).finish(offset + 1, 1, LogClock.at(0)));
         }
     }
 
@@ -149,7 +149,7 @@ final class RehearsalData implements Closeable {
                 long offset = base.position();
                 base.append(
                         offset,
-                        BaseFeed.newBuilder()
+                        BaseReply.newBuilder()
                                 .setTo(offset + 1)
                                 .addBlocks(OffsetBlock.newBuilder()
                                         .setOffset(offset)

@@ -8,7 +8,7 @@ import dev.tarn.records.HiddenRows;
 import dev.tarn.records.RowEditor;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
-import dev.tarn.store.ExcerptReader;
+import dev.tarn.store.lookup.ExcerptReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;

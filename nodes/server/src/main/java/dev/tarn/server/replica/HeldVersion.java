@@ -3,9 +3,9 @@ package dev.tarn.server.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.protocol.batch.Coding;
-import dev.tarn.server.delta.Layers;
-import dev.tarn.store.KeyFilter;
-import dev.tarn.store.LookupSource;
+import dev.tarn.server.rows.Layers;
+import dev.tarn.store.base.KeyFilter;
+import dev.tarn.store.lookup.LookupSource;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.tarn.server.replica;
 
 import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.store.Base;
-import dev.tarn.store.StreamState;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.base.Base;
+import dev.tarn.store.stream.StreamState;
+import dev.tarn.store.stream.StreamStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package dev.tarn.server.scan;
 
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
-import dev.tarn.server.delta.CarriedDeletes;
-import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.layer.CarriedDeletes;
+import dev.tarn.server.rows.RowCursor;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends a snapshot's {@link CarriedDeletes} to a push's batch log, a step for each page of a scan. */

@@ -12,14 +12,14 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
-import dev.tarn.server.delta.RowCursor;
-import dev.tarn.server.feed.StreamWriter;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.replication.StreamWriter;
+import dev.tarn.server.rows.RowCursor;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.StreamState;
+import dev.tarn.store.stream.StreamState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.source.PeerSurvey.Answer;
-import dev.tarn.store.StreamState;
+import dev.tarn.store.stream.StreamState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,13 +2,13 @@ package dev.tarn.server.source;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
-import dev.tarn.proto.StreamFeed;
+import dev.tarn.proto.StreamReply;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.ReplicaId;
-import dev.tarn.store.FeedChunk;
+import dev.tarn.store.stream.StreamChunk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +27,10 @@ public final class PeerSurvey {
     private final Map<String, CompletableFuture<Optional<Answer>>> asked = new HashMap<>();
 
     /** A peer's reply, with its freshness on this server's clock. */
-    public record Answer(String address, StreamFeed feed, long freshAsOfMs) {
-        public static Answer of(Host host, String address, StreamFeed feed, long sentMs) {
+    public record Answer(String address, StreamReply feed, long freshAsOfMs) {
+        public static Answer of(Host host, String address, StreamReply feed, long sentMs) {
             // The stream of an earlier release is of no use, though its bases are.
-            StreamFeed usable = feed.getFormat() == FeedChunk.FORMAT && (feed.getExact() || !host.needsExactFeed())
+            StreamReply usable = feed.getFormat() == StreamChunk.FORMAT && (feed.getExact() || !host.needsExactFeed())
                     ? feed
                     : feed.toBuilder().setIncomplete(true).build();
             return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
@@ -52,7 +52,7 @@ public final class PeerSurvey {
                 .setFetchStream(FetchStream.newBuilder()
                         .setDatasetId(id.datasetId())
                         .setPartition(id.partition())
-                        .setFormat(FeedChunk.FORMAT)
+                        .setFormat(StreamChunk.FORMAT)
                         .setRecordFormat(StreamRecords.FORMAT)
                         .setLossesAccepted(replica.lossesAccepted())
                         .setProbe(true))
@@ -96,7 +96,7 @@ public final class PeerSurvey {
                 .call(address, probe, TIMEOUT_MS)
                 .handleAsync(
                         (reply, failure) -> failure == null
-                                ? Optional.of(Answer.of(host, address, reply.getStreamFeed(), sentMs))
+                                ? Optional.of(Answer.of(host, address, reply.getStreamReply(), sentMs))
                                 : Optional.empty(),
                         host.resources().loop());
     }

@@ -3,13 +3,13 @@ package dev.tarn.server.source;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.protocol.control.States;
-import dev.tarn.server.feed.LogReader;
-import dev.tarn.server.feed.PeerReader;
-import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.ReplicaState.Choosing;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.replication.LogReader;
+import dev.tarn.server.replication.PeerReader;
+import dev.tarn.server.replication.Timing;
 import dev.tarn.server.source.PeerSurvey.Answer;
 import java.util.List;
 import java.util.Optional;

@@ -9,8 +9,8 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.ReplicaId;
-import dev.tarn.store.StreamErasures;
-import dev.tarn.store.WriteNotes;
+import dev.tarn.store.erasure.StreamErasures;
+import dev.tarn.store.erasure.WriteNotes;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells a controller what a replica's stream knows of erasures, even if the replica has halted. Call it on the loop. */

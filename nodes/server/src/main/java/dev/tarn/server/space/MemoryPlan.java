@@ -1,7 +1,7 @@
 package dev.tarn.server.space;
 
-import dev.tarn.store.Residence;
-import dev.tarn.store.Residence.State;
+import dev.tarn.store.file.Residence;
+import dev.tarn.store.file.Residence.State;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.tarn.server.work;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.store.StreamStore;
+import dev.tarn.store.stream.StreamStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 

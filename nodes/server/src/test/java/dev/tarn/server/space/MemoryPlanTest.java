@@ -3,9 +3,9 @@ package dev.tarn.server.space;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.OffsetBlock;
-import dev.tarn.store.Base;
+import dev.tarn.store.base.Base;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +30,7 @@ class MemoryPlanTest {
         MemoryPlan.Files files = new MemoryPlan.Files();
         try (Base base = Base.open(dir.resolve("" + bytes))) {
             OffsetBlock.Builder block = OffsetBlock.newBuilder().setBlock(ByteString.copyFrom(new byte[bytes]));
-            base.append(0, BaseFeed.newBuilder().setTo(1).addBlocks(block).build());
+            base.append(0, BaseReply.newBuilder().setTo(1).addBlocks(block).build());
             files.current().add(base.dataResidence());
         }
         return files;

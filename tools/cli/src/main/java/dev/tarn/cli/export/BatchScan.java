@@ -9,7 +9,7 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.PushedRows;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.server.delta.EventNotes;
+import dev.tarn.server.rows.EventNotes;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

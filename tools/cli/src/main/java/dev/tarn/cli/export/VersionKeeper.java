@@ -7,7 +7,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.VersionHold;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.VersionHolds;
+import dev.tarn.protocol.rules.VersionHolds;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 

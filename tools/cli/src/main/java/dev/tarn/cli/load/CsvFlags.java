@@ -10,14 +10,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that settle what the files leave open. */
-final class CsvFlags {
+public final class CsvFlags {
     @Option(
             names = "--null",
             paramLabel = "TEXT",
             description = "A cell of CSV that stands for null, besides the empty one. Repeat it for more. Default: \\N,"
                     + " and refuse words such as NULL and NA. With '' those are text.")
-    @Nullable
-    List<String> nulls;
+    public @Nullable List<String> nulls;
 
     @Option(
             names = "--quotes",
@@ -34,7 +33,7 @@ final class CsvFlags {
                     "Let the lists of floats or doubles that are new to the dataset hold nulls, at a byte for each item.")
     boolean nullItems;
 
-    InputOptions options(Confirmed confirmed, Consumer<String> notes) {
+    public InputOptions options(Confirmed confirmed, Consumer<String> notes) {
         return new InputOptions(
                 quotes,
                 nulls,

@@ -10,7 +10,7 @@ import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 
 /** Progress on standard error: a moving bar on a terminal, and an occasional line in a log. */
-final class Meter {
+public final class Meter {
     private static final int WIDTH = 80;
     private static final long MEBIBYTE = 1 << 20;
 
@@ -18,7 +18,7 @@ final class Meter {
 
     // The console is null again without a terminal from JDK 25 on.
     @SuppressWarnings("SystemConsoleNull")
-    static ProgressBar ofBytes(String task, long total) {
+    public static ProgressBar ofBytes(String task, long total) {
         Console console = System.console();
         boolean terminal = console != null && console.isTerminal();
         boolean large = total >= 10 * MEBIBYTE;

@@ -6,7 +6,7 @@ import dev.tarn.cli.Subcommand;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
-import dev.tarn.gateway.GetDocument;
+import dev.tarn.gateway.datasets.GetDocument;
 import dev.tarn.records.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,47 @@
+package dev.tarn.protocol.rules;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.control.States;
+
+/** The settings of a dataset that can change after its creation. */
+public final class DatasetSettings {
+    private DatasetSettings() {}
+
+    public static DatasetSpec.Builder apply(SetSettings given, DatasetSpec.Builder spec) {
+        if (given.hasKeep()) {
+            spec.setKeep(given.getKeep());
+        }
+        if (given.hasRewindMs()) {
+            spec.setRewindMs(given.getRewindMs());
+        }
+        if (given.hasCheckpointMs()) {
+            spec.setCheckpointMs(given.getCheckpointMs());
+        }
+        if (given.hasRetireMs()) {
+            spec.setRetireMs(given.getRetireMs());
+        }
+        if (given.hasPurgeMs()) {
+            spec.setPurgeMs(given.getPurgeMs());
+        }
+        if (given.hasHomeRegion()) {
+            spec.setHomeRegion(given.getHomeRegion());
+        }
+        return given.getNoRewind() ? spec.clearRewindMs() : spec;
+    }
+
+    static void set(ClusterState.Builder state, Dataset.Builder dataset, SetSettings given) {
+        States.requireFormat(state, 4, "Changing a dataset's settings");
+        DatasetSpec spec = apply(given, dataset.getSpecBuilder()).build();
+        DatasetRules.checkSpec(spec);
+        DatasetRules.checkKept(state, spec);
+        DatasetRules.checkHome(state, given.getHomeRegion());
+        Revisions.renew(state, dataset);
+        if (given.hasKeep()) {
+            VersionRules.evict(state, dataset);
+            VersionRules.dropUnneeded(dataset);
+        }
+    }
+}

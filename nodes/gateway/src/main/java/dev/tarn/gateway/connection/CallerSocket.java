@@ -1,0 +1,89 @@
+package dev.tarn.gateway.connection;
+
+import dev.tarn.gateway.http.HttpReply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other end of a connection. On Linux it asks the kernel, which goes on listening while the gateway is frozen or has
+ * stopped reading. Any thread may call.
+ */
+public class CallerSocket {
+    private static final int TCP_ESTABLISHED = 1;
+    /** The kernel counts in ticks of up to this. */
+    private static final long TICK_MS = 10;
+
+    final HiddenClose hiddenClose = new HiddenClose();
+
+    private final SocketChannel channel;
+    private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+
+    public CallerSocket(SocketChannel channel) {
+        this.channel = channel;
+    }
+
+    /** For the request that is being answered, in milliseconds since 1970. */
+    public void setDeadline(OptionalLong wallMs) {
+        long nowNanos = System.nanoTime();
+        deadlineNanos = wallMs.stream()
+                .map(ms -> Math.clamp(ms - System.currentTimeMillis(), 0, Integer.MAX_VALUE))
+                .map(leftMs -> nowNanos + TimeUnit.MILLISECONDS.toNanos(leftMs))
+                .findAny();
+    }
+
+    public boolean hasDeadline() {
+        return deadlineNanos.isPresent();
+    }
+
+    /** A caller that has given up may since have sent its change elsewhere, and then a newer one. */
+    public Optional<TarnException> refusalIfGone() {
+        OptionalLong deadline = deadlineNanos;
+        if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() >= 0) {
+            return Optional.of(new HttpReply.Refusal(
+                    HttpResponseStatus.REQUEST_TIMEOUT,
+                    "DEADLINE_PASSED",
+                    "The request's deadline has passed by the gateway's clock, so nothing was changed"));
+        }
+        if (hiddenClose.isAssumed()) {
+            return Optional.of(
+                    TarnException.remote(
+                            ErrorCode.OVERLOADED,
+                            "Nothing was changed: the gateway stood still or had no room to read the pipeline on, and can't yet tell whether the caller still waits"));
+        }
+        EpollTcpInfo info = info();
+        return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()
+                ? Optional.empty()
+                : Optional.of(Inputs.invalid("The caller has closed its end of the connection, so nothing was changed."
+                        + " Keep it open until the answer comes"));
+    }
+
+    /** By {@link System#nanoTime}: the caller's latest bytes reached this machine no later than this. */
+    public long heardNanos() {
+        EpollTcpInfo info = info();
+        long silentMs = info == null ? 0 : Math.max(0, info.lastDataRecv() - TICK_MS);
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(silentMs);
+    }
+
+    /** 0 if it isn't known. */
+    long roundTripMs() {
+        EpollTcpInfo info = info();
+        return info == null ? 0 : TimeUnit.MICROSECONDS.toMillis(info.rtt());
+    }
+
+    private @Nullable EpollTcpInfo info() {
+        try {
+            return channel instanceof EpollSocketChannel epoll ? epoll.tcpInfo() : null;
+        } catch (ChannelException closed) {
+            return null;
+        }
+    }
+}

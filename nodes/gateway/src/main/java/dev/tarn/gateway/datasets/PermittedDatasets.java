@@ -1,0 +1,57 @@
+package dev.tarn.gateway.datasets;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
+import dev.tarn.client.Write;
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.security.Caller;
+import dev.tarn.security.Right;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a caller to its rights. The gateway itself is a node, which the cluster lets do anything. */
+public record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements Datasets {
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return require(Right.READ, dataset).thenCompose(_ -> datasets.read(dataset, keys, view, options));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> write(
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session, peer));
+    }
+
+    @Override
+    public CompletableFuture<StreamEnd> reachEnd(
+            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.reachEnd(dataset, keys, session));
+    }
+
+    @Override
+    public Dataset known(String dataset) {
+        return datasets.known(dataset);
+    }
+
+    @Override
+    public CompletableFuture<?> catchUp(long ageMs) {
+        return datasets.catchUp(ageMs);
+    }
+
+    private CompletableFuture<Void> require(Right right, String dataset) {
+        return completedFuture(dataset).thenAccept(name -> caller.get().require(right, name));
+    }
+}

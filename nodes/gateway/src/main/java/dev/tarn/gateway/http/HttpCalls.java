@@ -1,0 +1,150 @@
+package dev.tarn.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadTrace;
+import dev.tarn.client.Session;
+import dev.tarn.client.SessionByDataset;
+import dev.tarn.client.Together;
+import dev.tarn.gateway.connection.CallerSocket;
+import dev.tarn.gateway.connection.Inputs;
+import dev.tarn.gateway.connection.ReplyRoom;
+import dev.tarn.gateway.connection.WriteEncodings;
+import dev.tarn.gateway.datasets.Datasets;
+import dev.tarn.gateway.datasets.GetDocument;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.Json;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP calls that read and write, from the body of a request to the content of its answer. */
+public record HttpCalls(Datasets datasets) {
+    CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
+        JsonObject body = new JsonObject(json, "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
+        return prepareGet(dataset, body).apply(options(body));
+    }
+
+    /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */
+    CompletableFuture<List<GetDocument>> getSeveral(JsonNode json) {
+        List<JsonNode> items = new JsonObject(json, "gets").array("gets");
+        Inputs.checkDatasets(items.size());
+        Limits.check(
+                "The number of keys in all gets",
+                items.stream().mapToLong(item -> item.path("keys").size()).sum(),
+                Inputs.KEYS_IN_ALL_GETS);
+        Together call = datasets.together();
+        List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
+            JsonObject body = new JsonObject(
+                    item, "dataset", "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
+            String dataset = body.text("dataset");
+            Function<ReadOptions, CompletableFuture<GetDocument>> get = prepareGet(dataset, body);
+            ReadOptions options = options(body);
+            return () -> call.add(dataset, options, get);
+        });
+        List<CompletableFuture<GetDocument>> sent =
+                gets.stream().map(Supplier::get).toList();
+        return call.send()
+                .thenApply(done -> sent.stream().map(CompletableFuture::join).toList());
+    }
+
+    CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
+        JsonObject body = new JsonObject(
+                json,
+                "keys",
+                "field",
+                "query",
+                "metric",
+                "top_k",
+                "fields",
+                "longs",
+                "timeout_ms",
+                "trace",
+                "push",
+                "session");
+        List<JsonNode> keys = body.array("keys");
+        View view =
+                Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
+        Integer topK = body.has("top_k") ? body.count("top_k") : null;
+        return new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options(body)).run();
+    }
+
+    public CompletableFuture<Json.Content> write(
+            String dataset, JsonNode json, CallerSocket peer, ReplyRoom room, Executor parser) {
+        JsonObject body = new JsonObject(json, "writes", "session");
+        List<JsonNode> writes = body.array("writes");
+        int count = writes.size();
+        Session given = session(body);
+        Session session = given.datasetId() != 0 ? given : new SessionByDataset(0, _ -> new Session());
+        WriteEncodings.Encoder encoder =
+                (codec, counted) -> each("writes", writes, write -> counted.apply(JsonWrites.parse(write, codec)));
+        return room.run(
+                        0,
+                        () -> CompletableFuture.supplyAsync(
+                                () -> new WriteEncodings(room).prepare(datasets.known(dataset), encoder), parser))
+                .thenCompose(encoded -> datasets.write(dataset, encoded, session, peer))
+                .thenApply(saved -> out -> {
+                    out.writeStartObject();
+                    out.writeNumberField("saved", count);
+                    out.writeStringField("session", session.token());
+                    out.writeEndObject();
+                });
+    }
+
+    private Function<ReadOptions, CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
+        List<JsonNode> keys = body.array("keys");
+        List<String> fields = fields(body);
+        boolean quotesLongs = quotesLongs(body);
+        return options -> GetDocument.read(
+                datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options, quotesLongs);
+    }
+
+    private static @Nullable List<String> fields(JsonObject body) {
+        return body.has("fields") ? body.texts("fields") : null;
+    }
+
+    private static boolean quotesLongs(JsonObject body) {
+        String longs = body.has("longs") ? body.text("longs") : "number";
+        if (!longs.equals("number") && !longs.equals("string")) {
+            throw Inputs.invalid("\"longs\" must be \"number\" or \"string\"");
+        }
+        return longs.equals("string");
+    }
+
+    private static ReadOptions options(JsonObject body) {
+        if (body.has("push") && body.has("session")) {
+            throw Inputs.invalid("A held push is read in no session");
+        }
+        ReadOptions options =
+                body.has("push") ? GetDocument.heldPush(body.text("push")) : ReadOptions.in(session(body));
+        if (body.has("timeout_ms")) {
+            options = options.withTimeout(Duration.ofMillis(body.count("timeout_ms")));
+        }
+        return body.flag("trace") ? options.withTrace(new ReadTrace()) : options;
+    }
+
+    static Session session(JsonObject body) {
+        return !body.has("session") || body.text("session").isEmpty()
+                ? new Session()
+                : Session.fromToken(body.text("session"));
+    }
+
+    /** Converts an array's items, and says which one failed. */
+    static <T> List<T> each(String array, List<JsonNode> items, Function<JsonNode, T> convert) {
+        List<T> converted = new ArrayList<>(items.size());
+        try {
+            items.forEach(item -> converted.add(convert.apply(item)));
+        } catch (TarnException e) {
+            ReplyRoom.passOnShortage(e);
+            throw new TarnException(e.code(), array + "[" + converted.size() + "]: " + e.getMessage(), e);
+        }
+        return converted;
+    }
+}

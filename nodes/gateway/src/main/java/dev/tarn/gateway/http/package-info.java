@@ -1,0 +1,2 @@
+/** The HTTP API and the status page. */
+package dev.tarn.gateway.http;

@@ -1,0 +1,2 @@
+/** The Redis protocol. */
+package dev.tarn.gateway.redis;

@@ -1,0 +1,180 @@
+package dev.tarn.server.replication;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.PollStreams;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StreamReply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Recycler;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets all the replicas that follow one server share one poll. Each poll names every position anew, so the leader keeps
+ * nothing between polls, and a lost or late reply is as harmless as with a poll for each. It lives on the loop.
+ */
+public final class LeaderLinks {
+    /** How long a poll waits for the followers that are still storing their last chunk. */
+    private static final long STRAGGLER_MS = 15;
+
+    /** Keeps a poll, and the turn of the loop that answers it, small. */
+    private static final int MOST_STREAMS = 1024;
+
+    private final Loop loop;
+    private final Transport transport;
+    private final LogStall stall;
+    private final Map<String, Link> links = new HashMap<>();
+
+    /** A replica's end of a link. No method may throw. */
+    interface Follower {
+        FetchStream request();
+
+        /**
+         * Takes its part of a reply.
+         *
+         * @param sentMs from before the request was made
+         * @param doneWithBytes may be run once, on the loop, after which the feed's chunk is overwritten
+         */
+        void answered(StreamReply feed, long sentMs, Runnable doneWithBytes);
+
+        void refused(TarnException failure);
+    }
+
+    public LeaderLinks(Loop loop, Transport transport, LogEnds ends) {
+        stall = ends.stall;
+        this.loop = loop;
+        this.transport = transport;
+    }
+
+    Link join(String address, Follower follower) {
+        Link link = links.computeIfAbsent(address, Link::new);
+        link.members.add(follower);
+        return link;
+    }
+
+    /** Receives a large reply, and is recycled once each follower has run it. After any failure it is left to the collector. */
+    private static final class ReplyArray implements Runnable {
+        final byte[] array;
+        private int users;
+
+        ReplyArray(int lastBytes, int users) {
+            this.users = users;
+            array = Recycler.ARRAYS.take(
+                    lastBytes < Recycler.SMALLEST_BYTES ? 0 : lastBytes + Math.min(lastBytes, 1 << 20));
+        }
+
+        @Override
+        public void run() {
+            if (--users == 0) {
+                Recycler.ARRAYS.giveBack(array, array.length);
+            }
+        }
+    }
+
+    final class Link {
+        private final String address;
+        private final Set<Follower> members = new LinkedHashSet<>();
+
+        /** In the order in which they became ready, so those that a full reply left out come first. */
+        private final Set<Follower> ready = new LinkedHashSet<>();
+
+        private Loop.@Nullable Timer stragglers;
+
+        /** Of the chunks in the last reply, or -1 before the first. */
+        private int lastBytes = -1;
+
+        private Link(String address) {
+            this.address = address;
+        }
+
+        /** Puts the follower into the next poll. */
+        void poll(Follower follower) {
+
+            ready.add(follower);
+            if (ready.size() >= Math.min(members.size(), MOST_STREAMS)) {
+                send();
+            } else if (stragglers == null) {
+                stragglers = loop.schedule(STRAGGLER_MS, this::send);
+            }
+        }
+
+        void leave(Follower follower) {
+            ready.remove(follower);
+            if (members.remove(follower) && members.isEmpty()) {
+                links.remove(address);
+            }
+        }
+
+        private void send() {
+            if (stragglers != null) {
+                stragglers.cancel();
+                stragglers = null;
+            }
+            if (ready.isEmpty()) {
+                return;
+            }
+            List<Follower> asking = List.copyOf(ready);
+            ready.clear();
+            long sentMs = loop.nowMs();
+            boolean quiet = lastBytes == 0;
+            boolean patient = stall.lasts(sentMs);
+            ReplyArray room = new ReplyArray(lastBytes, asking.size());
+            PollStreams.Builder poll =
+                    PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
+            for (Follower follower : asking) {
+                poll.addStreams(follower.request());
+            }
+            transport
+                    .call(
+                            address,
+                            Call.newBuilder().setPollStreams(poll).build(),
+                            (quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
+                                    + (patient ? Timing.STALL_PATIENCE_MS : 0),
+                            room.array)
+                    .whenComplete((reply, failure) -> loop.execute(() -> {
+                        if (failure == null) {
+                            answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
+                        } else if (!patient && stall.lasts(loop.nowMs())) {
+                            asking.stream().filter(members::contains).forEach(this::poll);
+                        } else {
+                            failed(asking, TarnException.from(failure));
+                        }
+                    }));
+        }
+
+        private void answered(List<Follower> asking, List<Reply> replies, long sentMs, ReplyArray room) {
+            if (replies.size() != asking.size()) {
+                failed(
+                        asking,
+                        new TarnException(ErrorCode.UNAVAILABLE, "It answered for other streams than it was asked"));
+                return;
+            }
+            lastBytes = 0;
+            for (Reply reply : replies) {
+                lastBytes += reply.getStreamReply().getChunk().size();
+            }
+            for (int i = 0; i < asking.size(); i++) {
+                Reply reply = replies.get(i);
+                if (reply.hasFailure()) {
+                    asking.get(i)
+                            .refused(TarnException.remote(
+                                    ErrorCode.UNAVAILABLE, reply.getFailure().getMessage()));
+                } else {
+                    asking.get(i).answered(reply.getStreamReply(), sentMs, room);
+                }
+            }
+        }
+
+        private void failed(List<Follower> asking, TarnException failure) {
+            asking.forEach(follower -> follower.refused(failure));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The command that loads a backup. */
+package dev.tarn.cli.restore;

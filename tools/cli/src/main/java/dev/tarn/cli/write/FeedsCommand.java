@@ -1,0 +1,65 @@
+package dev.tarn.cli.write;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.push.feed.FeedEpoch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "feeds", description = "List the topics, Spark queries and named inputs that have fed a dataset.")
+public final class FeedsCommand extends Subcommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Option(
+            names = "--forget",
+            paramLabel = "FEED",
+            description = "Give up a feed that has ended. What it sends again will count again.")
+    @Nullable
+    String forget;
+
+    @Override
+    protected void run() {
+        try (TarnClient client = connect()) {
+            if (forget != null) {
+                forget(client, forget);
+            }
+            Listing feeds = new Listing("feeds", "name", "epoch", "replay_from", "unfinished", "marks_lost");
+            for (Feed feed : await(client.admin().describe(name)).getFeedsList()) {
+                if (!feed.getName().isEmpty()) {
+                    ObjectNode row = Output.object()
+                            .put("name", feed.getName())
+                            .put("epoch", feed.getEpoch())
+                            .put("unfinished", feed.getUnfinished())
+                            .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
+                    feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
+                    feeds.add(row);
+                }
+            }
+            print(feeds.document(), feeds);
+        }
+    }
+
+    private void forget(TarnClient client, String feedName) {
+        Dataset dataset = await(client.admin().describe(name));
+        if (FeedRules.indexOf(dataset, feedName) < 0) {
+            throw new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
+        }
+        var _ = FeedEpoch.open(client.admin(), dataset, feedName, feed -> {
+            long epoch = feed.getEpoch();
+            feed.clear().setEpoch(epoch);
+        });
+    }
+}
