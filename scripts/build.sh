@@ -49,6 +49,8 @@ else
 fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
+# The class of a removed message would stay behind, and break the build.
+[[ -f $STAMP && -z $(find core/protocol/src/main/protobuf -newer $STAMP -print -quit) ]] || rm -rf core/protocol/target
 rm -rf "${CLI:?}/lib" "${LAB:?}/lib" $CLI/tarn-cli-*.jar $LAB/tarn-lab-*.jar
 if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
   mvn --quiet --batch-mode --threads 1C --projects lab/commands --also-make -Pdist -Dmaven.test.skip package; then

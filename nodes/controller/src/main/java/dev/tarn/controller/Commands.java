@@ -18,7 +18,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
-import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.OtherLedgers;

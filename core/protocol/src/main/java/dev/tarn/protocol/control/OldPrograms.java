@@ -10,7 +10,6 @@ import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.ControlFold;
-import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.rules.Rejections;
 
 /**
