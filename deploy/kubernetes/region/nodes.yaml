@@ -103,4 +103,4 @@ kind: Service
 metadata: {name: gateway}
 spec:
   selector: {app: tarn, role: gateway}
-  ports: [{name: http, port: 7400}, {name: redis, port: 7401}]
+  ports: [{name: http, port: 7400}, {name: redis, port: 7401}, {name: redis-cluster, port: 7402}]

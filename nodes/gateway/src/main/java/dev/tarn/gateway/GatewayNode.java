@@ -51,9 +51,9 @@ public final class GatewayNode implements RunningNode {
         try {
             gateway.listeners.listenHttp(
                     new InetSocketAddress(node.listen(), node.port()), node.host(), gateway.datasets);
-            gateway.listeners.listenRedis(
-                    new InetSocketAddress(node.listen(), node.redisPort()),
-                    _ -> new RedisCluster(forRedis(node), others, gateway::ready));
+            RedisCluster layout = new RedisCluster(forRedis(node), others, gateway::ready);
+            gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisPort()), () -> layout, false);
+            gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisClusterPort()), () -> layout, true);
             return gateway;
         } catch (RuntimeException e) {
             gateway.close();
@@ -63,7 +63,7 @@ public final class GatewayNode implements RunningNode {
 
     private static RedisCluster.Node forRedis(NodeConfig node) {
         return new RedisCluster.Node(
-                node.aliases().isEmpty() ? node.host() : node.aliases().getFirst(), node.redisPort());
+                node.aliases().isEmpty() ? node.host() : node.aliases().getFirst(), node.redisClusterPort());
     }
 
     @Override

@@ -28,7 +28,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's sockets and threads. */
@@ -71,16 +71,11 @@ final class Listeners implements AutoCloseable {
                         new HttpConnection(channel, peers.apply(channel), resources, datasets, catalog, guard).start());
     }
 
-    /** Returns the port. */
-    int listenRedis(InetSocketAddress address, IntFunction<RedisCluster> clusterByPort) {
+    /** Returns the port. The one for cluster clients {@code needsTags}. */
+    int listenRedis(InetSocketAddress address, Supplier<RedisCluster> cluster, boolean needsTags) {
         return listen(
                 address,
-                channel -> new RedisConnection(
-                                channel,
-                                peers.apply(channel),
-                                resources,
-                                datasets,
-                                clusterByPort.apply(channel.localAddress().getPort()))
+                channel -> new RedisConnection(channel, peers.apply(channel), resources, datasets, cluster.get(), needsTags)
                         .start());
     }
 

@@ -33,31 +33,42 @@ class RedisTest {
         assertThat(gateway.redis("CLUSTER INFO\n")).contains("cluster_state:fail");
     }
 
-    @Test
-    void onlyWhatAClusterClientMayHaveSplitIsRefused() throws IOException {
-        String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
-        assertThat(gateway.redis("CLIENT SETINFO lib-name redis-py\nCLUSTER SLOTS\nMGET blobs:a\n"))
-                .doesNotContain("-ERR");
-        assertThat(gateway.redis(lettuce + "MSET blobs:a 1\nMGET blobs:a\nCLUSTER NODES\n"))
-                .doesNotContain("-ERR");
+    @ParameterizedTest
+    @ValueSource(strings = {"SLOTS", "SHARDS", "NODES"})
+    void clusterClientsAreSentToTheirOwnPort(String question) throws IOException {
+        assertThat(gateway.redis("CLUSTER " + question + "\n"))
+                .contains(":" + gateway.clusterPort)
+                .doesNotContain(":" + gateway.redisPort);
+    }
 
-        // The last two keys share a slot.
-        for (String part : List.of("MSET blobs:a 2", "MGET blobs:a", "MGET blobs:{x}a blobs:{x}b")) {
-            assertThat(gateway.redis(lettuce + part + "\n")).contains("-ERR", "{tarn}DATASET:KEY");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET %s",
+                "MGET {tarn}blobs:b %s",
+                "EXISTS %s",
+                "TARN.MGET %s",
+                "SET %s 1",
+                "MSET {tarn}blobs:b 1 %s 1",
+                "UNLINK %s",
+                "MULTI\nSET %s 1\nEXEC"
+            })
+    void thatPortTakesOnlyKeysWithTarnsTag(String command) throws IOException {
+        gateway.redis("MSET blobs:a 0 blobs:b 0\n");
+        for (String key : List.of("blobs:a", "{blobs}:a", "{other}blobs:a", "blobs:{tarn}a", "b")) {
+            assertThat(TestGateway.exchange(gateway.clusterPort, command.formatted(key) + "\n"))
+                    .contains("-ERR In cluster mode, write each key as {tarn}DATASET:KEY");
         }
-        for (String verb : List.of("MGET", "DEL", "UNLINK", "EXISTS", "TOUCH")) {
-            for (String key : List.of("blobs:a", "{blobs}:a", "{other}blobs:a")) {
-                assertThat(gateway.redis(lettuce + verb + " " + key + "\n")).contains("-ERR", "{tarn}DATASET:KEY");
-            }
-            assertThat(gateway.redis(lettuce + verb + " {tarn}blobs:c\n")).doesNotContain("-ERR");
-        }
-        assertThat(gateway.redis(lettuce + "GET blobs:a\nMGET blobs:a\nGET blobs:a\n"))
-                .startsWith("+OK $1 1 -ERR")
-                .endsWith("$1 1");
-        assertThat(gateway.redis(
-                        lettuce + "SET blobs:b 1\nDEL blobs:b blobs:c\nMGET {tarn}blobs:a\nMGET blobs:a blobs:b\n"))
-                .doesNotContain("-ERR");
-        assertThat(gateway.redis("MGET blobs:a\n")).isEqualTo("*1 $1 1");
+        assertThat(gateway.redis("MGET blobs:a blobs:b\n")).isEqualTo("*2 $1 0 $1 0");
+        assertThat(TestGateway.exchange(gateway.clusterPort, command.formatted("{tarn}blobs:a") + "\n"))
+                .doesNotContain("-E");
+    }
+
+    @Test
+    void aPlainClientIsNotTakenForAClusterClientAtItsAddress() throws IOException {
+        String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
+        gateway.redis(lettuce + "CLUSTER NODES\n");
+        assertThat(gateway.redis(lettuce + "MGET blobs:a\n")).isEqualTo("+OK *1 $-1");
     }
 
     @Test
@@ -76,13 +87,6 @@ class RedisTest {
     void aHashTagMayHaveAColon() throws IOException {
         assertThat(gateway.redis("SET {user:1}blobs:a:} 1\nGET blobs:a:}\n")).isEqualTo("+OK $1 1");
         assertThat(gateway.redis("GET {user:1}blobs\n")).startsWith("-ERR A key must be");
-    }
-
-    @Test
-    void aRestartedGatewayKnowsAClusterClientAsItReconnects() throws IOException {
-        String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
-        gateway.redis(lettuce + "CLUSTER MYID\n");
-        assertThat(gateway.redis(lettuce + "MGET blobs:a\n")).contains("-ERR", "{tarn}DATASET:KEY");
     }
 
     @Test

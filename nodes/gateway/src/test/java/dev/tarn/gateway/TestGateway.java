@@ -30,6 +30,7 @@ final class TestGateway implements AutoCloseable {
     final MeterRegistry metrics = new SimpleMeterRegistry();
     final int httpPort;
     final int redisPort;
+    final int clusterPort;
 
     final List<RedisCluster.Node> otherGateways = new CopyOnWriteArrayList<>();
     volatile boolean reachesAServer = true;
@@ -73,10 +74,12 @@ final class TestGateway implements AutoCloseable {
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test", datasets);
-        redisPort = listeners.listenRedis(
-                anyPort,
-                port -> new RedisCluster(
-                        new RedisCluster.Node("gateway.test", port), otherGateways, () -> reachesAServer));
+        redisPort = listeners.listenRedis(anyPort, this::layout, false);
+        clusterPort = listeners.listenRedis(anyPort, this::layout, true);
+    }
+
+    private RedisCluster layout() {
+        return new RedisCluster(new RedisCluster.Node("gateway.test", clusterPort), otherGateways, () -> reachesAServer);
     }
 
     /** The gateway accepts and reads nothing until the result is completed. */

@@ -49,6 +49,11 @@ public record NodeConfig(
         return port + 1;
     }
 
+    /** On a gateway: where it sends Redis's cluster clients. */
+    public int redisClusterPort() {
+        return port + 2;
+    }
+
     /** On a log node: where its peers compare their disks with its own. */
     public int guardPort() {
         return port + 2;

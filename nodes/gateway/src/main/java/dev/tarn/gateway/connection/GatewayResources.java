@@ -1,7 +1,6 @@
 package dev.tarn.gateway.connection;
 
 import dev.tarn.gateway.datasets.SessionTable;
-import dev.tarn.gateway.redis.SplitCalls;
 import dev.tarn.net.ConnectionLimit;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -42,7 +41,6 @@ public final class GatewayResources implements AutoCloseable {
     public final BufferBudget writeTrees;
 
     final BufferBudget rows;
-    public final SplitCalls splitCalls = new SplitCalls();
     /** Of all connections' {@link Spill}s. */
     public final AtomicLong spilledBytes = new AtomicLong();
     /** By user. */

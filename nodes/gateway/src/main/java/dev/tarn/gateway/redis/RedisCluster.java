@@ -2,6 +2,9 @@ package dev.tarn.gateway.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.protocol.TarnException;
+import java.util.Arrays;
+import java.util.Optional;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import dev.tarn.gateway.connection.Inputs;
@@ -9,10 +12,17 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** Shows the gateway to cluster clients as a Redis cluster in which it has every slot. The other gateways pass for its replicas,
- * since some clients forget every address that isn't named. NODES leaves them out, because a client that reads it would ask them all, and
- * might believe a far one. */
+/**
+ * Shows the gateway to cluster clients as a Redis cluster in which it has every slot. Such clients split a call by hash slot, and
+ * the parts could read different versions. So they are sent to a port of their own, which takes only keys of one slot.
+ *
+ * <p>The other gateways pass for replicas, since some clients forget every address that isn't named. NODES leaves them out, because a
+ * client that reads it would ask them all, and might believe a far one.
+ */
 public record RedisCluster(Node own, List<Node> others, BooleanSupplier reachesAServer) {
+    /** The parts of a call with two tags would each look whole, so only one tag is taken. */
+    private static final byte[] TAG = "{tarn}".getBytes(UTF_8);
+
     private static final int LAST_SLOT = 16_383;
     private static final int ID_CHARS = 40;
 
@@ -23,6 +33,18 @@ public record RedisCluster(Node own, List<Node> others, BooleanSupplier reachesA
                     .toString()
                     .substring(0, ID_CHARS);
         }
+    }
+
+    /** Why the cluster port doesn't take the command. Some libraries split a call into commands of one key, so those need the tag too. */
+    static Optional<TarnException> refusalOfKeys(RedisCommand command) {
+        return Stream.ofNullable(command.verb())
+                .flatMap(verb -> verb.keys(command))
+                .filter(key -> !Arrays.equals(key, 0, Math.min(key.length, TAG.length), TAG, 0, TAG.length))
+                .findFirst()
+                .map(key -> Inputs.invalid("In cluster mode, write each key as {tarn}DATASET:KEY, unlike "
+                        + Inputs.quote(RedisCommand.text(key))
+                        + ". Cluster clients split calls of other keys, which could then mix versions or be saved in part."
+                        + " This command was not carried out"));
     }
 
     Object answer(RedisCommand command) {

@@ -4,6 +4,7 @@ import static dev.tarn.gateway.redis.RedisReplies.attempt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import dev.tarn.gateway.connection.BufferBudget;
 import dev.tarn.gateway.connection.CallerConnection;
@@ -52,6 +53,7 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
     private final RedisSessions sessions;
     private final RedisReads reads;
     private final RedisWrites writes;
+    private final boolean needsTags;
     private @Nullable RedisTransaction transaction;
     /** After a shared batch-get fails, this many commands run alone, so that each gets its own answer or error. */
     private int readsToRunAlone;
@@ -60,15 +62,18 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
 
     private long turnStartNanos;
 
+    /** @param needsTags whether it came to the port for cluster clients */
     public RedisConnection(
-            SocketChannel channel, CallerSocket peer, GatewayResources resources, Datasets all, RedisCluster cluster) {
+            SocketChannel channel,
+            CallerSocket peer,
+            GatewayResources resources,
+            Datasets all,
+            RedisCluster cluster,
+            boolean needsTags) {
         super(channel, peer, resources);
+        this.needsTags = needsTags;
         datasets = new DeniedDatasets(all);
-        handshake = new RedisHandshake(
-                resources.keyring,
-                cluster,
-                resources.splitCalls,
-                channel.remoteAddress().getAddress());
+        handshake = new RedisHandshake(resources.keyring, cluster);
         sessions = new RedisSessions(
                 datasets,
                 () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(all)));
@@ -140,7 +145,11 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
 
     private Kind kindOf(RedisCommand command) {
         RedisVerb verb = command.verb();
-        return verb == null || transaction != null || handshake.mayBePartOfACall(command) ? Kind.OTHER : verb.kind;
+        return verb == null || transaction != null || refusalOfKeys(command).isPresent() ? Kind.OTHER : verb.kind;
+    }
+
+    private Optional<TarnException> refusalOfKeys(RedisCommand command) {
+        return needsTags ? RedisCluster.refusalOfKeys(command) : Optional.empty();
     }
 
     private ByteBuf otherRun(Deque<RedisCommand> commands) {
@@ -160,13 +169,13 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
     private @Nullable Object other(RedisCommand command) {
         RedisTransaction open = transaction;
         if (open != null && !command.name().equals("DISCARD") && !command.name().equals("QUIT")) {
-            return open.queue(command);
+            return open.queue(command, refusalOfKeys(command));
         }
         if (open == null && !BEFORE_LOGIN.contains(command.name())) {
             handshake.requireLogin();
         }
         if (open == null && command.verb() != null) {
-            return SplitCalls.refusal(command);
+            return refusalOfKeys(command).orElseThrow();
         }
         return switch (command.name()) {
             case "QUIT" -> {

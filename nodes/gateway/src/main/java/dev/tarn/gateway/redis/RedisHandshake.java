@@ -10,11 +10,9 @@ import dev.tarn.gateway.datasets.Datasets;
 import dev.tarn.gateway.datasets.PermittedDatasets;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.security.Keyring;
-import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +30,13 @@ final class RedisHandshake {
     private final long id = LAST_ID.incrementAndGet();
     private final @Nullable Keyring keyring;
     private final RedisCluster cluster;
-    private final SplitCalls splitCalls;
-    private final InetAddress address;
-    private boolean librarySplits;
     private Login login = Login.NONE;
     private volatile String userName = "";
     private boolean resp3;
     private @Nullable String clientName;
 
     /** Without a keyring, nobody logs in. */
-    RedisHandshake(@Nullable Keyring keyring, RedisCluster cluster, SplitCalls splitCalls, InetAddress address) {
-        this.splitCalls = splitCalls;
-        this.address = address;
+    RedisHandshake(@Nullable Keyring keyring, RedisCluster cluster) {
         this.cluster = cluster;
         this.keyring = keyring;
     }
@@ -70,10 +63,6 @@ final class RedisHandshake {
         return userName;
     }
 
-    boolean mayBePartOfACall(RedisCommand command) {
-        return librarySplits && splitCalls.mayBePart(command, new SplitCalls.Client(address, userName));
-    }
-
     boolean resp3() {
         return resp3;
     }
@@ -91,19 +80,11 @@ final class RedisHandshake {
             case "CLIENT" -> client(command);
             case "CONFIG" -> config(command);
             case "COMMAND" -> describeCommands(command);
-            case "CLUSTER" -> describeCluster(command);
+            case "CLUSTER" -> cluster.answer(command);
             case "INFO" -> INFO;
             case "READONLY", "READWRITE" -> Resp.OK;
             default -> throw unknown(command.name());
         };
-    }
-
-    private Object describeCluster(RedisCommand command) {
-        // After a gateway's restart, MYID is all that a running client asks.
-        if (librarySplits && Set.of("NODES", "SHARDS", "SLOTS", "MYID").contains(command.keyword(0))) {
-            splitCalls.askedForLayout(new SplitCalls.Client(address, userName));
-        }
-        return cluster.answer(command);
     }
 
     /** AUTH and HELLO both end here. */
@@ -157,11 +138,7 @@ final class RedisHandshake {
             }
             case "GETNAME" -> clientName;
             case "ID" -> id;
-            case "SETINFO" -> {
-                librarySplits |= command.size() == 3 && SplitCalls.areMadeBy(command.text(2));
-                yield Resp.OK;
-            }
-            case "NO-EVICT", "NO-TOUCH", "CAPA" -> Resp.OK;
+            case "SETINFO", "NO-EVICT", "NO-TOUCH", "CAPA" -> Resp.OK;
             default -> throw invalid("unknown subcommand " + Inputs.quote(command.text(0)));
         };
     }

@@ -1,6 +1,7 @@
 package dev.tarn.gateway.redis;
 
 import dev.tarn.gateway.connection.Inputs;
+import java.util.Optional;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
@@ -25,8 +26,11 @@ final class RedisTransaction {
         this.maxBytes = maxBytes;
     }
 
-    Object queue(RedisCommand command) {
+    Object queue(RedisCommand command, Optional<TarnException> refusal) {
         try {
+            if (refusal.isPresent()) {
+                throw refusal.get();
+            }
             add(command);
             return QUEUED;
         } catch (TarnException e) {

@@ -1,5 +1,7 @@
 package dev.tarn.gateway.redis;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
@@ -84,6 +86,13 @@ enum RedisVerb {
 
     int countKeys(RedisCommand command) {
         return lastKey > 0 ? 1 : (command.size() + 1 - firstKey) / keyStep;
+    }
+
+    /** Those that the command has, even if it has too few arguments. */
+    Stream<byte[]> keys(RedisCommand command) {
+        int last = lastKey > 0 ? Math.min(lastKey, command.size()) : command.size();
+        return IntStream.iterate(firstKey, place -> place <= last, place -> place + keyStep)
+                .mapToObj(place -> command.bytes(place - 1));
     }
 
     /** Its entry in the reply to COMMAND, from which cluster clients learn where its keys are. */
