@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -146,16 +147,28 @@ public final class RawDataset {
             Function<Dataset, List<Write>> writes,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal) {
-        return writer.write(name, writes, session, lastRefusal, null);
+        return writer.write(name, writes, session, lastRefusal, () -> 0, null);
     }
 
-    /** The same for a caller who needs each write's position, by its index. It fails unless all are saved. */
+    /**
+     * The same for a caller who needs each write's offset, by its index. It fails unless all are saved.
+     *
+     * @param doubtMs says for how long the other may have given up unnoticed
+     */
     @Internal
     public CompletableFuture<Map<Integer, Long>> save(
-            Function<Dataset, List<Write>> writes, Session session, Supplier<Optional<TarnException>> lastRefusal) {
+            Function<Dataset, List<Write>> writes,
+            Session session,
+            Supplier<Optional<TarnException>> lastRefusal,
+            LongSupplier doubtMs) {
         Map<Integer, Long> positions = new ConcurrentHashMap<>(1);
         return writer.write(
-                        name, writes, session, lastRefusal, (index, offset, failure) -> positions.put(index, offset))
+                        name,
+                        writes,
+                        session,
+                        lastRefusal,
+                        doubtMs,
+                        (index, offset, failure) -> positions.put(index, offset))
                 .thenApply(result -> {
                     result.requireSaved();
                     return positions;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares each attempt that a producer makes to send a batch, and hears how it went. An attempt leaves out the writes that
- * are no longer wanted, and carries a {@linkplain AttemptStamps stamp} from just before that check. So a leader can tell
+ * are no longer wanted, and carries a {@linkplain AttemptStamps stamp}: a time at which all its callers still waited. So a leader can tell
  * whether a caller may have given up, and written the key again, while the attempt was on its way.
  *
  * <p>On keys that others keep changing, every attempt is overtaken until those others are made to wait. So a writer that has met
@@ -72,16 +72,26 @@ final class Attempts {
 
     /** For a batch with these callers. Ask for it before they are asked whether they still wait. */
     int stamp(String node, List<Log.@Nullable Ends> callers) {
-        return stamp(node, callers.stream().anyMatch(caller -> caller != null && caller.mayBeGivenUp()));
-    }
-
-    private synchronized int stamp(String node, boolean mayBeGivenUp) {
-        Reading clock = clocks.get(node);
+        Reading clock = clockOf(node);
         if (clock == null) {
             return AttemptStamps.UNTIMED;
         }
-        boolean hasGrace = !mayBeGivenUp && sharing.isRecent();
-        return AttemptStamps.of(clock.earliestNowMs(), hasGrace ? clock.tookMs + SLACK_MS : 0);
+        long nowMs = clock.earliestNowMs();
+        long doubtMs = 0;
+        boolean mayBeGivenUp = false;
+        Log.Ends asked = null;
+        for (Log.Ends caller : callers) {
+            if (caller != null && !caller.equals(asked)) {
+                asked = caller;
+                doubtMs = Math.max(doubtMs, caller.doubtMs());
+                mayBeGivenUp |= caller.mayBeGivenUp();
+            }
+        }
+        return AttemptStamps.of(nowMs - doubtMs, !mayBeGivenUp && sharing.isRecent() ? clock.tookMs + SLACK_MS : 0);
+    }
+
+    private synchronized @Nullable Reading clockOf(String node) {
+        return clocks.get(node);
     }
 
     /** A node that answers just in time gets up to half as long again, since a batch that misses an answer misses its turn. */

@@ -41,6 +41,11 @@ public interface Log extends AutoCloseable {
             return Optional.empty();
         }
 
+        /** Asked before {@link #standIn}: for so long, the batch may have been given up unnoticed. It must not block. */
+        default long doubtMs() {
+            return 0;
+        }
+
         /** Whether {@link #standIn} can ever give one. */
         default boolean mayBeGivenUp() {
             return false;

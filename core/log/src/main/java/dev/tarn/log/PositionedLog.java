@@ -52,6 +52,11 @@ public final class PositionedLog implements Log {
             }
 
             @Override
+            public long doubtMs() {
+                return ends.doubtMs();
+            }
+
+            @Override
             public Optional<byte[]> standIn() {
                 return ends.standIn();
             }

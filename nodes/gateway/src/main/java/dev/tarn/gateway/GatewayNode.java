@@ -53,7 +53,8 @@ public final class GatewayNode implements RunningNode {
                     new InetSocketAddress(node.listen(), node.port()), node.host(), gateway.datasets);
             RedisCluster layout = new RedisCluster(forRedis(node), others, gateway::ready);
             gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisPort()), () -> layout, false);
-            gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisClusterPort()), () -> layout, true);
+            gateway.listeners.listenRedis(
+                    new InetSocketAddress(node.listen(), node.redisClusterPort()), () -> layout, true);
             return gateway;
         } catch (RuntimeException e) {
             gateway.close();

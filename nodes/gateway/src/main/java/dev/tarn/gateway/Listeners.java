@@ -75,7 +75,8 @@ final class Listeners implements AutoCloseable {
     int listenRedis(InetSocketAddress address, Supplier<RedisCluster> cluster, boolean needsTags) {
         return listen(
                 address,
-                channel -> new RedisConnection(channel, peers.apply(channel), resources, datasets, cluster.get(), needsTags)
+                channel -> new RedisConnection(
+                                channel, peers.apply(channel), resources, datasets, cluster.get(), needsTags)
                         .start());
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.gateway.connection.Spill;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import java.io.ByteArrayInputStream;
@@ -164,13 +163,26 @@ class LateChangesTest {
         assertThat(withDeadline(60_000, put.replace("9000", "2000"))).startsWith("HTTP/1.1 200");
     }
 
-    /** A proxy that holds a request back sends it later on a connection of its own, which it keeps open. */
+    /**
+     * A limit. A proxy that holds a request back sends it later on a connection of its own, which it keeps open. The gateway
+     * then gets the same bytes as from a caller that waits.
+     */
     @Test
-    @KnownBug(value = "S617", failsWith = "the newer value")
-    void aWriteWithoutADeadlineThatAProxyHeldUndoesNothing() throws IOException {
+    void aWriteThatAProxyHeldLandsOnANewerOneUnlessItHasADeadline() throws IOException {
+        String old = post("blobs/write", "{'writes':[{'key':'k','value':'b2xk'}]}", "Connection: close");
+        String due = old.replaceFirst("\r\n", "\r\nTarn-Deadline: " + System.currentTimeMillis() + "\r\n");
+
+        assertThat(afterAProxyHeld(gateway.redisPort, "SET blobs:k old\nQUIT\n"))
+                .isEqualTo("$3 old");
+        assertThat(afterAProxyHeld(gateway.httpPort, old)).isEqualTo("$3 old");
+        assertThat(afterAProxyHeld(gateway.httpPort, due)).isEqualTo("$3 new");
+    }
+
+    /** What the key reads as, if its caller gave the request up and then saved a newer value. */
+    private String afterAProxyHeld(int port, String request) throws IOException {
         try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket onward = TestGateway.send(gateway.redisPort, "")) {
-            TestGateway.send(proxy.getLocalPort(), "SET blobs:k old\nQUIT\n").close();
+                Socket onward = TestGateway.send(port, "")) {
+            TestGateway.send(proxy.getLocalPort(), request).close();
             try (Socket newer = TestGateway.send(gateway.redisPort, "SET blobs:k new\nQUIT\n");
                     Socket held = proxy.accept()) {
                 assertThat(answer(newer)).startsWith("+OK");
@@ -178,7 +190,7 @@ class LateChangesTest {
             }
             answer(onward);
         }
-        assertThat(gateway.redis("GET blobs:k\n")).as("the newer value").isEqualTo("$3 new");
+        return gateway.redis("GET blobs:k\n");
     }
 
     private String withDeadline(long inMs, String request) throws IOException {

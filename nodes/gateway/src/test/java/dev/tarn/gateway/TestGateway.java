@@ -6,6 +6,7 @@ import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.GatewayLimits;
 import dev.tarn.gateway.redis.RedisCluster;
 import dev.tarn.net.Sockets;
+import dev.tarn.net.Tls;
 import dev.tarn.protocol.TarnException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -51,14 +52,18 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(int connections, Duration patience, int bufferBytes) {
-        this(new MemoryDatasets(), connections, patience, bufferBytes);
+        this(new MemoryDatasets(), connections, patience, bufferBytes, null);
+    }
+
+    TestGateway(Tls tls) {
+        this(new MemoryDatasets(), 100, Duration.ofMinutes(1), 64 * BUFFER_BYTES, tls);
     }
 
     TestGateway(MemoryDatasets shared) {
-        this(shared, 100, Duration.ofMinutes(1), BUFFER_BYTES);
+        this(shared, 100, Duration.ofMinutes(1), BUFFER_BYTES, null);
     }
 
-    private TestGateway(MemoryDatasets datasets, int connections, Duration patience, int bufferBytes) {
+    private TestGateway(MemoryDatasets datasets, int connections, Duration patience, int bufferBytes, Tls tls) {
         this.datasets = datasets;
         listeners = new Listeners(
                 loops,
@@ -70,7 +75,7 @@ final class TestGateway implements AutoCloseable {
                     }
                 },
                 new GatewayLimits(connections, bufferBytes, patience, patience.multipliedBy(2)),
-                null,
+                tls,
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test", datasets);
@@ -79,7 +84,8 @@ final class TestGateway implements AutoCloseable {
     }
 
     private RedisCluster layout() {
-        return new RedisCluster(new RedisCluster.Node("gateway.test", clusterPort), otherGateways, () -> reachesAServer);
+        return new RedisCluster(
+                new RedisCluster.Node("gateway.test", clusterPort), otherGateways, () -> reachesAServer);
     }
 
     /** The gateway accepts and reads nothing until the result is completed. */

@@ -6,16 +6,19 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a batch out of the log's further attempts once its caller has gone. Thread-safe. */
 final class Recall {
     private final Supplier<Optional<TarnException>> refusal;
+    private final LongSupplier doubtMs;
     private final Dataset dataset;
     private volatile boolean recalled;
 
-    Recall(Supplier<Optional<TarnException>> refusal, Dataset dataset) {
+    Recall(Supplier<Optional<TarnException>> refusal, LongSupplier doubtMs, Dataset dataset) {
+        this.doubtMs = doubtMs;
         this.refusal = refusal;
         this.dataset = dataset;
     }
@@ -30,6 +33,11 @@ final class Recall {
             @Override
             public boolean mayBeGivenUp() {
                 return true;
+            }
+
+            @Override
+            public long doubtMs() {
+                return recalled ? 0 : doubtMs.getAsLong();
             }
 
             @Override

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -53,10 +54,12 @@ public final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal,
+            LongSupplier doubtMs,
             Way way,
             Log.@Nullable Ends positions) {}
 
     private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
+    private static final LongSupplier NO_DOUBT = () -> 0;
     private static final int PACKERS = 64;
 
     /** The quota may be raised meanwhile. */
@@ -101,7 +104,7 @@ public final class Writer {
 
     public CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, plain, null));
+        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, NO_DOUBT, plain, null));
     }
 
     public CompletableFuture<WriteResult> write(
@@ -109,8 +112,9 @@ public final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal,
+            LongSupplier doubtMs,
             Log.@Nullable Ends positions) {
-        return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain, positions));
+        return submit(new Request(name, List.of(), encoder, session, lastRefusal, doubtMs, plain, positions));
     }
 
     /** For a sequence. {@code inTurn} is asked once nothing else keeps the batch from the log, and may refuse it */
@@ -118,7 +122,7 @@ public final class Writer {
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
         Supplier<Optional<TarnException>> halted =
                 () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
-        return submit(new Request(name, List.of(), encoder, null, halted, way, null));
+        return submit(new Request(name, List.of(), encoder, null, halted, NO_DOUBT, way, null));
     }
 
     public WriteSequence sequence(String name) {
@@ -337,7 +341,7 @@ public final class Writer {
             debts.add(writes.dataset, writes.bytes(), loop.nowMs());
         }
         Outcomes outcomes = new Outcomes(writes.size(), each);
-        Recall recall = new Recall(request.lastRefusal(), writes.dataset);
+        Recall recall = new Recall(request.lastRefusal(), request.doubtMs(), writes.dataset);
         Log.Ends ends = (index, offset, failure) -> {
             try {
                 ended.accept(index);
@@ -392,7 +396,7 @@ public final class Writer {
         private final ObjIntConsumer<WriteResult> each;
 
         Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
-            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, plain, null);
+            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, NO_DOUBT, plain, null);
             this.encoded = encoded;
             this.each = each;
         }

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -220,7 +221,7 @@ public abstract class CallerConnection<R> {
         }
         boolean hasRoom = requestMemory.tryHold(inputBytes());
         if (turn != Turn.READING) {
-            setReading((hasRoom && (waiting.isEmpty() || mayReadAhead() || discards))
+            setReading((hasRoom && (waiting.isEmpty() || mayReadAhead() || readsOnForTlsClose() || discards))
                     || (discards && partialBytes < OWN_BYTES));
         } else if (mustSeeClose() && (spill.hasRoom() || !peer.hiddenClose.isAssumed())) {
             waitingSinceNanos = System.nanoTime();
@@ -234,6 +235,9 @@ public abstract class CallerConnection<R> {
             CompletableFuture.completedFuture(waiting)
                     .thenCompose(this::answer)
                     .whenCompleteAsync(this::send, channel.eventLoop());
+            if (!wantsInput && readsOnForTlsClose()) {
+                advance();
+            }
         } else if (discarded > 0) {
             refuseDiscarded();
         } else if (ending) {
@@ -283,9 +287,22 @@ public abstract class CallerConnection<R> {
     }
 
     private boolean mayReadAhead() {
-        // Looking for a close must not take the room that others need.
-        boolean looks = looksForClose() && resources.requests.heldBytes() < resources.limits.bufferBytes() / 2;
-        return (readsAhead || looks) && inputBytes() < resources.limits.requestBytes();
+        return (readsAhead || (looksForClose() && hasRoomToLook())) && inputBytes() < resources.limits.requestBytes();
+    }
+
+    /** Beyond these limits the input is a backlog, and {@link CallerSocket#doubtMs} covers a close that lies in it. */
+    private boolean readsOnForTlsClose() {
+        return peer.isEncrypted()
+                && turn == Turn.ANSWERING
+                && answersAChange
+                && waiting.size() < MAX_WAITING
+                && inputBytes() < REPLAY_BYTES
+                && hasRoomToLook();
+    }
+
+    /** Looking for a close must not take the room that others need. */
+    private boolean hasRoomToLook() {
+        return resources.requests.heldBytes() < resources.limits.bufferBytes() / 2;
     }
 
     private boolean looksForClose() {
@@ -542,7 +559,7 @@ public abstract class CallerConnection<R> {
 
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof ChannelInputShutdownEvent) {
+            if (event instanceof ChannelInputShutdownEvent || SslCloseCompletionEvent.SUCCESS.equals(event)) {
                 inputEnded = true;
                 ending |= spill.isEmpty();
                 advance();

@@ -25,10 +25,17 @@ public class CallerSocket {
     final HiddenClose hiddenClose = new HiddenClose();
 
     private final SocketChannel channel;
+    private final @Nullable TlsInput tls;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
 
     public CallerSocket(SocketChannel channel) {
         this.channel = channel;
+        tls = TlsInput.of(channel);
+    }
+
+    /** Whether only reading can show a close. */
+    boolean isEncrypted() {
+        return tls != null;
     }
 
     /** For the request that is being answered, in milliseconds since 1970. */
@@ -60,10 +67,37 @@ public class CallerSocket {
                             "Nothing was changed: the gateway stood still or had no room to read the pipeline on, and can't yet tell whether the caller still waits"));
         }
         EpollTcpInfo info = info();
-        return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()
+        boolean open = channel.isActive() && !channel.isInputShutdown() && (tls == null || !tls.isClosed());
+        return open && (info == null || info.state() == TCP_ESTABLISHED)
                 ? Optional.empty()
                 : Optional.of(Inputs.invalid("The caller has closed its end of the connection, so nothing was changed."
                         + " Keep it open until the answer comes"));
+    }
+
+    /**
+     * For how long a close may have lain among unread bytes. Nothing follows a close, so the caller still waited just before its
+     * latest bytes came. Ask this before {@link #refusalIfGone}.
+     */
+    public long doubtMs() {
+        EpollTcpInfo info = hasUnreadTls() ? info() : null;
+        return info == null ? 0 : info.lastDataRecv() + TICK_MS;
+    }
+
+    /** For a change of a dataset. Unlike a write, it can't be dated back by {@link #doubtMs}. */
+    public Optional<TarnException> refusalUnlessSeen() {
+        boolean unread = hasUnreadTls();
+        return refusalIfGone()
+                .or(() -> unread
+                        ? Optional.of(
+                                TarnException.remote(
+                                        ErrorCode.OVERLOADED,
+                                        "Nothing was changed: more has come behind the request, and the gateway can't yet tell whether"
+                                                + " that is the caller's close. Send the change again, and nothing else until its answer comes"))
+                        : Optional.empty());
+    }
+
+    private boolean hasUnreadTls() {
+        return tls != null && tls.hasUnreadBytes();
     }
 
     /** By {@link System#nanoTime}: the caller's latest bytes reached this machine no later than this. */

@@ -62,12 +62,12 @@ public record ClusterDatasets(
     public CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return client.raw(dataset)
-                .save(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone);
+                .save(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone, peer::doubtMs);
     }
 
     @Override
     public Management onBehalfOf(CallerSocket peer) {
-        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalIfGone), ends, overviews, deletions);
+        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalUnlessSeen), ends, overviews, deletions);
     }
 
     @Override

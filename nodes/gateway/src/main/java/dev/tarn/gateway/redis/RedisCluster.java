@@ -2,13 +2,13 @@ package dev.tarn.gateway.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tarn.protocol.TarnException;
-import java.util.Arrays;
-import java.util.Optional;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import dev.tarn.gateway.connection.Inputs;
+import dev.tarn.protocol.TarnException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 

@@ -4,7 +4,6 @@ import static dev.tarn.gateway.redis.RedisReplies.attempt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.Optional;
 import com.google.common.collect.Lists;
 import dev.tarn.gateway.connection.BufferBudget;
 import dev.tarn.gateway.connection.CallerConnection;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,11 +1,11 @@
 package dev.tarn.gateway.redis;
 
 import dev.tarn.gateway.connection.Inputs;
-import java.util.Optional;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.tarn.gateway.redis;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The Redis commands that read or write data, with the arity and the places of keys as Redis counts them. */
