@@ -65,7 +65,8 @@ public final class Inheritance {
     private boolean waived;
 
     private Inheritance(TarnClient client, Dataset dataset, Confirmed confirmed) {
-        // Scheduled jobs may pass a bare --confirm, and must not bring erased keys back by that.
+
+        // No restore may bring erased keys back unasked.
         mayLack = confirmed.has(Check.MISSING_ERASURES) && !confirmed.equals(Confirmed.ALL);
         this.client = client;
         state = client.admin().state();

@@ -130,7 +130,9 @@ final class OrderedDeletes {
                     "The push can't take over the dataset's ordered deletes. " + cause.getMessage()
                             + (mayBeLost(cause, now)
                                     ? ". The log has lost part of the served version. If the servers have too, add "
-                                            + Check.LOST_DELETES.flagOrSparkOption() + " to push without those deletes"
+                                            + Check.LOST_DELETES.flagOrSparkOption(
+                                                    States.currentVersion(now).getNumber())
+                                            + " to push without those deletes"
                                     : ""),
                     cause);
         }

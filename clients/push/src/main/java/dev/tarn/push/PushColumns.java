@@ -93,12 +93,14 @@ public final class PushColumns {
         }
     }
 
-    private static TarnException refusal(String input, List<String> served, List<String> added) {
+    private TarnException refusal(String input, List<String> served, List<String> added) {
         return new TarnException(
                 ErrorCode.INVALID,
                 input + " lacks " + show(served) + ", which the dataset serves"
                         + (added.isEmpty() ? "." : ", and has the new " + show(added) + ". Is a name misspelt?")
-                        + " To serve nulls or defaults there, add " + Check.MISSING_COLUMN.flagOrSparkOption());
+                        + " To serve nulls or defaults there, add "
+                        + Check.MISSING_COLUMN.flagOrSparkOption(
+                                States.currentVersion(before).getNumber()));
     }
 
     /** Returns the paths of the served columns that the input lacks. Only its names count, not its types. */

@@ -58,11 +58,18 @@ public final class PushJob {
         /** Load the push, but don't serve it until it is released. */
         public static final Option HOLD = new Option(true, Confirmed.NONE);
 
-        /** Lift every check. A job that runs unattended should name its checks with {@link #confirm}. */
-        public static final Option CONFIRM = new Option(false, Confirmed.ALL);
+        /** Lifts every check, for rows that Tarn itself vouches for. */
+        @Internal
+        public static final Option UNCHECKED = new Option(false, Confirmed.ALL);
 
+        /** Goes on past the checks that refusals have named. Give them as they were printed, as in "skipped-part,empty@41". */
+        public static Option confirm(String names) {
+            return new Option(false, Confirmed.parse(names));
+        }
+
+        /** Goes on past checks that say what the input is like. Throws INVALID for one that is about an incident. */
         public static Option confirm(Check... checks) {
-            return new Option(false, Confirmed.of(checks));
+            return of(Arrays.stream(checks).map(check -> confirm(check.label())).toArray(Option[]::new));
         }
 
         /** The one option that asks for all that these do. */
@@ -290,17 +297,17 @@ public final class PushJob {
      * @param inputs their schemas, each with a name for messages
      */
     public PushColumns checkColumns(SchemaPlan plan, Map<Schema, String> inputs, Option... options) {
-        Option asked = Option.of(options);
-        if (!target.patch() && !asked.hold) {
+        Confirmed confirmed = confirmed(options);
+        if (!target.patch() && !Option.of(options).hold) {
             Groups.requireAlone(
                     dataset, "Push it with --hold, or in Spark the option hold, and then run `tarn activate GROUP`");
         }
         Push push = States.push(dataset, target.pushId()).orElseThrow();
-        States.requireLabelKept(dataset, push, asked.confirmed);
-        OnlyWriters.requireNoTombstones(dataset, push, asked.confirmed);
+        States.requireLabelKept(dataset, push, confirmed);
+        OnlyWriters.requireNoTombstones(dataset, push, confirmed);
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
-        checked.check(inputs, asked.confirmed);
+        checked.check(inputs, confirmed);
         columns = checked;
         return checked;
     }
@@ -332,10 +339,23 @@ public final class PushJob {
         TarnClient.await(checkStreamedKeys(manifest, confirmed));
     }
 
+    /** The version that was served when the push began, which a confirmation such as "empty@41" must name. */
+    public long servedAtStart() {
+        return States.currentVersion(dataset).getNumber();
+    }
+
+    /** The checks that the options lift for this push. */
+    @Internal
+    public Confirmed confirmed(Option... options) {
+        return Option.of(options).confirmed.over(servedAtStart());
+    }
+
     /** An empty patch is no mistake if its keys are erased. */
     private Confirmed confirmed(Collection<TaskResult> results, Option... options) {
-        Confirmed asked = Option.of(options).confirmed;
-        return target.patch() && TaskResult.erasedRows(results) > 0 ? asked.and(Check.EMPTY) : asked;
+        Confirmed asked = confirmed(options);
+        return target.patch() && (asked.has(Check.EMPTY_PATCH) || TaskResult.erasedRows(results) > 0)
+                ? asked.and(Check.EMPTY)
+                : asked;
     }
 
     /** The fold knows the size of a pushed version, but not that of one that was only streamed. */

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
@@ -111,26 +112,24 @@ final class BatchNotes {
     private final Path folder;
     private final String query;
     private final long batch;
-    private final Repeats repeats;
-    /** Tells a doubt about this batch from one about any other. */
-    private final long incident;
+    /** Whether the rows add or append, so that it does harm to write a batch again. */
+    private final boolean merges;
+
+    private final Confirmed confirmed;
+    /** Tells an incident of this batch from one of any other. */
+    private final String currentPlan;
 
     private final Noted own;
     /** The batch was begun in another dataset, and the user has accepted that. */
     private boolean resumesElsewhere;
 
-    /** Whether rows may be written that a batch has written which Spark no longer knows. */
-    enum Repeats {
-        HARMLESS,
-        CONFIRMED,
-        REFUSED
-    }
-
-    BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, Repeats repeats) throws IOException {
+    BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, boolean merges, Confirmed confirmed)
+            throws IOException {
         this.checkpoint = new Path(checkpoint);
         this.query = query;
         this.batch = batch;
-        this.repeats = repeats;
+        this.merges = merges;
+        this.confirmed = confirmed;
         folder = new Path(checkpoint, FOLDER);
         files = folder.getFileSystem(hadoop);
         files.mkdirs(folder);
@@ -138,7 +137,7 @@ final class BatchNotes {
         if (plan == null) {
             throw replaced();
         }
-        incident = plan.hashCode();
+        currentPlan = plan;
         own = keepOwn(list().tailMap(batch, true));
         if (own.paths.isEmpty()) {
             create("is-" + plan);
@@ -158,27 +157,27 @@ final class BatchNotes {
 
     /** The folder of the batch's rows. Null until they are stored. */
     @Nullable
-    Path storedRows() throws IOException {
-        if ((own.rows.size() > 1 || own.rounds.size() > own.rows.size()) && !mayRepeat()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+    Path storedRows() {
+        if ((own.rows.size() > 1 || own.rounds.size() > own.rows.size()) && merges) {
+            require(
+                    Check.REPEATED_BATCH,
+                    incident(own.rows),
                     "Two drivers have computed batch " + batch + " of " + checkpoint
                             + " at once, or its stored rows are gone. If the rows differ,"
-                            + " additions and appends could count twice. To accept that, run once with "
-                            + Check.REPEATED_BATCH.sparkOption());
+                            + " additions and appends could count twice. To accept that, add ");
         }
         return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
 
     /** The stored rows are not whole, and must be computed anew. */
     void discardRows() throws IOException {
-        if (hasRound() && !mayRepeat()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+        if (hasRound() && merges) {
+            require(
+                    Check.REPEATED_BATCH,
+                    incident(own.rows),
                     "Some of the stored rows of batch " + batch + " in " + new Path(checkpoint, ROWS_FOLDER)
                             + " are gone, and a part of the batch may be saved."
-                            + " Put the files back. Or accept that its additions and appends count twice, and run once with "
-                            + Check.REPEATED_BATCH.sparkOption());
+                            + " Put the files back. Or accept that its additions and appends count twice, and add ");
         }
         deleteRows();
         own.rows.clear();
@@ -238,10 +237,8 @@ final class BatchNotes {
     /**
      * Notes which dataset the batch goes to. Throws if the query has fed another, as before a restore, and rows could
      * be missing or count twice.
-     *
-     * @param confirmed whether to go on even so
      */
-    void feed(long datasetId, Restore restore, boolean confirmed) throws IOException {
+    void feed(long datasetId, Restore restore) throws IOException {
         if (own.datasets.equals(Set.of(datasetId))) {
             return;
         }
@@ -255,16 +252,17 @@ final class BatchNotes {
             doubts.add("Nothing shows that this one has the batches before " + batch + ". Only a .backup or an Avro"
                     + " export from after them can, if it is pushed without --as-of.");
         }
-        if (moved && own.wrote() && !mayRepeat()) {
+        if (moved && own.wrote() && merges) {
             doubts.add("It stopped within batch " + batch + ". This one may have any part of that, whose additions and"
                     + " appends would count twice.");
         }
-        if (!doubts.isEmpty() && !lifts(Check.EARLIER_DATASET, confirmed, datasetId)) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+        if (!doubts.isEmpty()) {
+            require(
+                    Check.EARLIER_DATASET,
+                    Check.tag(datasetId),
                     "The query of " + checkpoint + " has fed another dataset, as before a restore. "
                             + String.join(" ", doubts) + " Start a new checkpoint at the first rows that the dataset"
-                            + " lacks. Or accept that, and run once with " + Check.EARLIER_DATASET.sparkOption());
+                            + " lacks. Or accept that, and add ");
         }
         if (moved) {
             resumesElsewhere = own.wrote();
@@ -279,7 +277,7 @@ final class BatchNotes {
     }
 
     /** Throws if a restore has taken the dataset back to a backup that may lack the batches before this one. */
-    void requireInBackup(long datasetId, FeedEpoch epoch, boolean confirmed) throws IOException {
+    void requireInBackup(long datasetId, FeedEpoch epoch) throws IOException {
         Feed feed = epoch.feed();
         var entry = feed.getRestored() ? list().lowerEntry(batch) : null;
         if (entry == null || !entry.getValue().datasets.equals(own.datasets)) {
@@ -289,22 +287,18 @@ final class BatchNotes {
         boolean hasGoneOn =
                 Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.isOf(epoch));
         boolean isInBackup = FeedRewind.backupsOf(feed).stream().anyMatch(previous::isIn);
-        if (!hasGoneOn && !isInBackup && !lifts(Check.EARLIER_DATASET, confirmed, datasetId + epoch.epoch())) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+        if (!hasGoneOn && !isInBackup) {
+            require(
+                    Check.EARLIER_DATASET,
+                    Check.tag(datasetId, epoch.epoch()),
                     "The dataset was restored from a backup that may lack batches before " + batch + " of " + checkpoint
                             + ", and Spark can't read those again."
-                            + " Start a new checkpoint at the first rows that the dataset lacks. Or push rows that have those batches, and run once with "
-                            + Check.EARLIER_DATASET.sparkOption());
+                            + " Start a new checkpoint at the first rows that the dataset lacks. Or push rows that have those batches, and add ");
         }
     }
 
-    /**
-     * Throws if the dataset has lost writes since the batch before this one, unless a restore has followed.
-     *
-     * @param confirmed whether to go on even so, now and in later runs
-     */
-    void requireNoLoss(long datasetId, FeedEpoch epoch, boolean confirmed) throws IOException {
+    /** Throws if the dataset has lost writes since the batch before this one, unless a restore has followed. */
+    void requireNoLoss(long datasetId, FeedEpoch epoch) throws IOException {
         Path passed = new Path(folder, "loss-" + HexFormat.of().toHexDigits(datasetId) + "-" + epoch.generation());
         if (epoch.generation() == 0 || files.exists(passed)) {
             return;
@@ -312,13 +306,12 @@ final class BatchNotes {
         var previous = list().lowerEntry(batch);
         if (previous != null
                 && previous.getValue().datasets.contains(datasetId)
-                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))
-                && !lifts(Check.LOST_BATCHES, confirmed, datasetId + epoch.generation())) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))) {
+            require(
+                    Check.LOST_BATCHES,
+                    Check.tag(datasetId, epoch.generation()),
                     "The dataset has lost writes, perhaps of the batches before " + batch + " of " + checkpoint
-                            + ", and Spark can't read those again. `tarn restore` brings them back, from the backup of the halted replicas. If the rows have those batches, run once with "
-                            + Check.LOST_BATCHES.sparkOption());
+                            + ", and Spark can't read those again. `tarn restore` brings them back, from the backup of the halted replicas. If the rows have those batches, add ");
         }
         files.create(passed).close();
     }
@@ -329,7 +322,7 @@ final class BatchNotes {
      * @param mark the feed's highest, which begins with a round and a batch
      */
     void requirePast(List<Long> mark) throws IOException {
-        if (repeats == Repeats.HARMLESS || mark.isEmpty() || mark.get(1) < batch) {
+        if (!merges || mark.isEmpty() || mark.get(1) < batch) {
             return;
         }
         NavigableMap<Long, Noted> all = list();
@@ -339,14 +332,14 @@ final class BatchNotes {
         Noted now = all.getOrDefault(batch, own);
         boolean isUnknown = mark.get(1) > batch
                 || (now.attempts.isEmpty() && now.rounds.stream().noneMatch(round -> round.number() == mark.get(0)));
-        if (isUnknown && !mayRepeat()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+        if (isUnknown) {
+            require(
+                    Check.REPEATED_BATCH,
+                    incident(mark),
                     "The dataset has batch " + mark.get(1) + " of this query, which " + checkpoint
                             + " doesn't know to be written, as if it had been put back from a copy."
                             + " Additions and appends that Spark reads again would count twice. Use the latest checkpoint, or start a new one at the first rows that the"
-                            + " dataset lacks. Or accept that, and run once with "
-                            + Check.REPEATED_BATCH.sparkOption());
+                            + " dataset lacks. Or accept that, and add ");
         }
     }
 
@@ -397,33 +390,16 @@ final class BatchNotes {
         return round;
     }
 
-    /** Ask only where the batch would otherwise be refused. */
-    boolean lifts(Check check, boolean confirmed) throws IOException {
-        return lifts(check, confirmed, incident);
+    /** The state of an incident that these facts tell from this batch's others. */
+    String incident(Object facts) {
+        return Check.tag(currentPlan, facts);
     }
 
-    private boolean mayRepeat() throws IOException {
-        return repeats == Repeats.HARMLESS || lifts(Check.REPEATED_BATCH, repeats == Repeats.CONFIRMED);
-    }
-
-    /** An option that stays in a job covers only the first incident that it meets. The refusal of a run without it frees it again. */
-    private boolean lifts(Check check, boolean confirmed, long incident) throws IOException {
-        String prefix = "confirmed-" + check.label() + "-";
-        String note = prefix + HexFormat.of().toHexDigits(incident);
-        for (FileStatus used : files.listStatus(folder, path -> path.getName().startsWith(prefix))) {
-            if (!confirmed) {
-                files.delete(used.getPath(), false);
-            } else if (!used.getPath().getName().equals(note)) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "The query of " + checkpoint + " has used " + check.sparkOption()
-                                + " for an earlier incident, and there has been another. Run it without that to learn what is in doubt");
-            }
+    /** Throws unless the incident is confirmed. The advice leads up to the option. */
+    private void require(Check check, String state, String advice) {
+        if (!confirmed.has(check, state)) {
+            throw new TarnException(ErrorCode.CONFLICT, advice + check.sparkOption(state));
         }
-        if (confirmed) {
-            files.create(new Path(folder, note)).close();
-        }
-        return confirmed;
     }
 
     private static Optional<Round> highest(Stream<Round> rounds, FeedEpoch feed) {
@@ -467,12 +443,17 @@ final class BatchNotes {
                 kept = noted;
             }
         }
-        if (dropped.stream().anyMatch(Noted::wrote) && !mayRepeat()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
+        if (dropped.stream().anyMatch(Noted::wrote) && merges) {
+            require(
+                    Check.REPEATED_BATCH,
+                    incident(dropped.stream()
+                            .flatMap(noted -> noted.paths.stream())
+                            .map(Path::getName)
+                            .sorted()
+                            .toList()),
                     "Spark's files in " + checkpoint + " were changed, and it has forgotten a batch that was written."
                             + " Additions and appends that it reads again would count twice. Put the files back, or"
-                            + " run once with " + Check.REPEATED_BATCH.sparkOption());
+                            + " add ");
         }
         for (Noted noted : dropped) {
             delete(noted);

@@ -74,7 +74,7 @@ final class StreamSink implements Sink {
         try {
             String query = spark.sparkContext().getLocalProperty(QUERY_ID);
             Configuration hadoop = spark.sessionState().newHadoopConf();
-            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, repeats());
+            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, rules.merges(), confirmed);
             if (notes.saved()) {
                 compute(batch);
                 return;
@@ -91,7 +91,7 @@ final class StreamSink implements Sink {
             String plan = notes.plan();
             String name = plan != null ? plan : query + "/" + batchId;
             dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
-            notes.feed(dataset.getId(), Restore.of(dataset), confirmed.has(Check.EARLIER_DATASET));
+            notes.feed(dataset.getId(), Restore.of(dataset));
             ClusterState state =
                     patiently(target, client -> Sendable.neededOf(client.admin().state(), target.dataset()));
             StreamRows rows = new StreamRows(forTasks(dataset), state, rules, columns, name, plan == null);
@@ -113,13 +113,6 @@ final class StreamSink implements Sink {
         }
     }
 
-    private BatchNotes.Repeats repeats() {
-        if (!rules.merges()) {
-            return BatchNotes.Repeats.HARMLESS;
-        }
-        return confirmed.has(Check.REPEATED_BATCH) ? BatchNotes.Repeats.CONFIRMED : BatchNotes.Repeats.REFUSED;
-    }
-
     /** A query with state must compute each batch, or the next one finds none. */
     private static void compute(Dataset<Row> batch) {
         batch.queryExecution().toRdd().count();
@@ -129,16 +122,17 @@ final class StreamSink implements Sink {
             throws IOException {
         // A release that stored no batch may have sent some of this one.
         boolean begun = notes.oldAttempts() != null;
+        String incident = Check.tag(rows.dataset().getId());
         if (!begun) {
             IdRules.of(rows.dataset(), rules).requireSafe();
         } else if (rules.merges()
-                && !confirmed.has(Check.UNFINISHED_BATCH)
+                && !confirmed.has(Check.UNFINISHED_BATCH, incident)
                 && !batch.queryExecution().analyzed().deterministic()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "An earlier release stopped within a batch of " + checkpoint + ", and the query has an expression"
                             + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
-                            + " count twice. To accept that, run once with " + Check.UNFINISHED_BATCH.sparkOption());
+                            + " count twice. To accept that, add " + Check.UNFINISHED_BATCH.sparkOption(incident));
         }
 
         Path folder = notes.storeRows(path ->
@@ -180,14 +174,8 @@ final class StreamSink implements Sink {
         do {
             FeedEpoch opened = open(rows, feedName, notes);
             Round noted = notes.round(opened, () -> ownRound(rows, opened));
-            sorted.foreachPartition(new StreamTask(
-                    target,
-                    rows,
-                    noted,
-                    opened.generation(),
-                    batch,
-                    notes.oldAttempts(),
-                    confirmed.has(Check.UNFINISHED_BATCH)));
+            sorted.foreachPartition(
+                    new StreamTask(target, rows, noted, opened.generation(), batch, notes.oldAttempts(), confirmed));
             feed = opened;
             // No write counts after one that the log has lost.
         } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));
@@ -199,14 +187,14 @@ final class StreamSink implements Sink {
         if (checked != null && checked.epoch() == feed.epoch() && checked.generation() == feed.generation()) {
             return feed;
         }
-        notes.requireInBackup(rows.dataset().getId(), feed, confirmed.has(Check.EARLIER_DATASET));
+        notes.requireInBackup(rows.dataset().getId(), feed);
         notes.requirePastPush(feed.feed().getPushedMarkList());
-        notes.requireNoLoss(rows.dataset().getId(), feed, confirmed.has(Check.LOST_BATCHES));
+        notes.requireNoLoss(rows.dataset().getId(), feed);
         boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;
         if (feed.feed().getRounds() > 0) {
             FeedMarks marks = patiently(target, client -> FeedMarks.ask(client.admin(), rows.dataset(), feed));
             if (notes.hasRound()) {
-                requireKnown(marks, notes);
+                requireKnown(marks, notes.incident(List.of(rows.dataset().getId(), feed.epoch(), feed.generation())));
             }
             notes.requirePast(marks.highest());
         }
@@ -222,14 +210,14 @@ final class StreamSink implements Sink {
         return checked;
     }
 
-    private void requireKnown(FeedMarks marks, BatchNotes notes) throws IOException {
+    private void requireKnown(FeedMarks marks, String incident) {
         try {
             var unused = marks.require(
                     source(),
-                    "Or run once with " + Check.UNFINISHED_BATCH.sparkOption()
+                    "Or add " + Check.UNFINISHED_BATCH.sparkOption(incident)
                             + ", which sends all of the unfinished batch");
         } catch (TarnException unknown) {
-            if (!notes.lifts(Check.UNFINISHED_BATCH, confirmed.has(Check.UNFINISHED_BATCH))) {
+            if (!confirmed.has(Check.UNFINISHED_BATCH, incident)) {
                 throw unknown;
             }
         }

@@ -3,6 +3,7 @@ package dev.tarn.spark;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.feed.Resender;
@@ -29,7 +30,7 @@ record StreamTask(
         long generation,
         long batch,
         @Nullable Attempt old,
-        boolean confirmed)
+        Confirmed confirmed)
         implements VoidFunction<Iterator<Row>> {
     @Override
     public void call(Iterator<Row> entries) {

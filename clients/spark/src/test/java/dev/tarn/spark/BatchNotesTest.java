@@ -1,18 +1,21 @@
 package dev.tarn.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.Restore;
-import dev.tarn.spark.BatchNotes.Repeats;
+import dev.tarn.testing.Advice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +29,8 @@ class BatchNotesTest {
 
     @TempDir
     Path checkpoint;
+
+    private Confirmed confirmed = Confirmed.NONE;
 
     @Test
     void aSavedBatchIsKnownOnlyForItsOwnQueryAndOffsets() throws IOException {
@@ -67,12 +72,12 @@ class BatchNotesTest {
         plan(0, "monday");
         Path folder = Files.createDirectory(checkpoint.resolve("tarn-1"));
         Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
-        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup(OLD, LATE.untilMs()), false))
+        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup(OLD, LATE.untilMs())))
                 .hasMessageContaining("within batch 0");
         Files.createFile(folder.resolve("0-saved"));
         plan(1, "tuesday");
         assertMayLackBatches(backup(OLD, LATE.untilMs()));
-        open("query", 1, false).feed(NEW, NOT_RESTORED, false);
+        open("query", 1, false).feed(NEW, NOT_RESTORED);
     }
 
     @Test
@@ -101,7 +106,7 @@ class BatchNotesTest {
         Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
         BatchNotes notes = open("query", 0, false);
         assertThat(notes.plan()).isNull();
-        notes.feed(NEW, NOT_RESTORED, false);
+        notes.feed(NEW, NOT_RESTORED);
         assertThat(notes.oldAttempts()).isEqualTo(EARLY);
         notes.markSaved();
         assertThat(open("query", 0, false).saved()).isTrue();
@@ -112,12 +117,11 @@ class BatchNotesTest {
         plan(0, "monday");
         attempt(0, OLD);
         Restore backup = backup(OLD, LATE.untilMs());
-        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup, false))
-                .hasMessageContaining("within batch 0");
+        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup)).hasMessageContaining("within batch 0");
 
-        open("query", 0, true).feed(NEW, backup, false);
+        open("query", 0, true).feed(NEW, backup);
         assertThat(round(open("query", 0, false), 2)).isEqualTo(2);
-        open("query", 0, false).feed(NEW, backup, false);
+        open("query", 0, false).feed(NEW, backup);
         assertThat(round(open("query", 0, false), 3)).isEqualTo(2);
     }
 
@@ -134,11 +138,11 @@ class BatchNotesTest {
         assertMayLackBatches(backup(3, 1_002_000));
         assertMayLackBatches(NOT_RESTORED);
 
-        open("query", 1, false).feed(NEW, backup(OLD, 1_002_000), false);
+        open("query", 1, false).feed(NEW, backup(OLD, 1_002_000));
         open("query", 1, false).markSaved();
         plan(2, "wednesday");
         assertThat(attempt(2, NEW)).isEqualTo(1);
-        open("query", 2, true).feed(4, NOT_RESTORED, true);
+        confirm("the batches before 2", () -> open("query", 2, true).feed(4, NOT_RESTORED));
         assertThat(attempt(2, 4)).isEqualTo(1);
     }
 
@@ -146,17 +150,15 @@ class BatchNotesTest {
     void aQueryStopsAfterEachLossThatMayHaveTakenAnEarlierBatch() throws IOException {
         plan(0, "monday");
         attempt(0, NEW);
-        open("query", 0, false).requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), false);
+        open("query", 0, false).requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1));
         open("query", 0, false).markSaved();
         plan(1, "tuesday");
         BatchNotes next = open("query", 1, false);
-        next.requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), false);
+        next.requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1));
 
         FeedEpoch afterLoss = new FeedEpoch(0, FEED.feed(), 2);
-        assertThatThrownBy(() -> next.requireNoLoss(NEW, afterLoss, false))
-                .hasMessageContaining("confirm=lost-batches");
-        next.requireNoLoss(NEW, afterLoss, true);
-        next.requireNoLoss(NEW, afterLoss, false);
+        confirm("confirm=lost-batches@", () -> open("query", 1, false).requireNoLoss(NEW, afterLoss));
+        next.requireNoLoss(NEW, afterLoss);
     }
 
     @Test
@@ -165,13 +167,10 @@ class BatchNotesTest {
         attempt(0, NEW);
         open("query", 0, false).markSaved();
         plan(1, "tuesday");
-        open("query", 1, false).requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), true);
-
-        BatchNotes later = open("query", 1, false);
-        FeedEpoch second = new FeedEpoch(0, FEED.feed(), 2);
-        assertThatThrownBy(() -> later.requireNoLoss(NEW, second, true)).hasMessageContaining("Run it without");
-        assertThatThrownBy(() -> later.requireNoLoss(NEW, second, false)).hasMessageContaining("has lost writes");
-        later.requireNoLoss(NEW, second, true);
+        for (int generation = 1; generation <= 2; generation++) {
+            FeedEpoch afterLoss = new FeedEpoch(0, FEED.feed(), generation);
+            confirm("has lost writes", () -> open("query", 1, false).requireNoLoss(NEW, afterLoss));
+        }
     }
 
     @Test
@@ -180,29 +179,39 @@ class BatchNotesTest {
         attempt(0, OLD);
         open("query", 0, false).markSaved();
         plan(1, "tuesday");
-        open("query", 1, false).feed(NEW, NOT_RESTORED, true);
-
-        assertThatThrownBy(() -> open("query", 1, false).feed(3, NOT_RESTORED, true))
-                .hasMessageContaining("Run it without");
+        confirm("has fed another dataset", () -> open("query", 1, false).feed(NEW, NOT_RESTORED));
+        confirm("has fed another dataset", () -> open("query", 1, false).feed(3, NOT_RESTORED));
     }
 
     @Test
     void aConfirmationThatStaysInTheJobCoversOneRepair() throws IOException {
         plan(0, "monday");
         open("query", 0, false).markSaved();
-        plan(0, "tuesday");
-        BatchNotes repaired = open("query", 0, Repeats.CONFIRMED);
-        repaired.requirePast(List.of(1L, 3L));
-        repaired.markSaved();
+        for (String offsets : List.of("tuesday", "wednesday")) {
+            plan(0, offsets);
+            confirm("would count twice", () -> open("query", 0, false));
+            assertThat(open("query", 0, false).saved()).isFalse();
+            open("query", 0, false).markSaved();
+        }
+    }
 
-        plan(0, "wednesday");
-        assertThatThrownBy(() -> open("query", 0, Repeats.CONFIRMED)).hasMessageContaining("Run it without");
-        assertThatThrownBy(() -> open("query", 0, false)).hasMessageContaining("would count twice");
-        assertThat(open("query", 0, Repeats.CONFIRMED).saved()).isFalse();
+    @Test
+    void aConfirmationThatStaysInTheJobCoversOneReturnToACopy() throws IOException {
+        plan(0, "monday");
+        confirm("put back from a copy", () -> open("query", 0, false).requirePast(List.of(1L, 3L)));
+        confirm("put back from a copy", () -> open("query", 0, false).requirePast(List.of(2L, 3L)));
+    }
+
+    /** The step must be refused despite all earlier confirmations, and pass with the one that it advises. */
+    private void confirm(String refusal, ThrowingCallable step) {
+        String advised = Advice.in(
+                assertThatThrownBy(step).hasMessageContaining(refusal).actual().getMessage());
+        confirmed = confirmed.and(Confirmed.parse(advised));
+        assertThatCode(step).doesNotThrowAnyException();
     }
 
     private void assertMayLackBatches(Restore restored) {
-        assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored, false))
+        assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored))
                 .hasMessageContaining("the batches before 1");
     }
 
@@ -221,7 +230,7 @@ class BatchNotesTest {
 
     private long attempt(long batch, long datasetId) throws IOException {
         BatchNotes notes = open("query", batch, false);
-        notes.feed(datasetId, NOT_RESTORED, false);
+        notes.feed(datasetId, NOT_RESTORED);
         return round(notes, 1);
     }
 
@@ -239,10 +248,6 @@ class BatchNotesTest {
     }
 
     private BatchNotes open(String query, long batch, boolean mayRepeat) throws IOException {
-        return open(query, batch, mayRepeat ? Repeats.HARMLESS : Repeats.REFUSED);
-    }
-
-    private BatchNotes open(String query, long batch, Repeats repeats) throws IOException {
-        return new BatchNotes(checkpoint.toString(), new Configuration(), query, batch, repeats);
+        return new BatchNotes(checkpoint.toString(), new Configuration(), query, batch, !mayRepeat, confirmed);
     }
 }

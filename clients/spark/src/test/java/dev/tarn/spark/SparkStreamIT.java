@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -189,9 +190,9 @@ class SparkStreamIT {
         FileUtils.deleteDirectory(dir.resolve("events").toFile());
         Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
         arrive(4);
-        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("put back from a copy");
+        String repeat = confirmationOf("put back from a copy");
         assertViews(11, 11);
-        run(adding(events()).option("confirm", "repeated-batch"));
+        run(adding(events()).option("confirm", repeat));
         assertViews(13, 13);
         arrive(2);
         run(adding(events()));
@@ -215,7 +216,7 @@ class SparkStreamIT {
         Files.move(dir.resolve("checkpoint"), dir.resolve("latest"));
         Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
 
-        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("put back from a copy");
+        String repeat = confirmationOf("put back from a copy");
 
         FileUtils.deleteDirectory(dir.resolve("checkpoint").toFile());
         Files.move(dir.resolve("latest"), dir.resolve("checkpoint"));
@@ -242,8 +243,8 @@ class SparkStreamIT {
         run(adding(events()));
         cluster.tarn("restore", name, backup, "--confirm");
         arrive(4);
-        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("may lack batches before 3");
-        run(adding(events()).option("confirm", "earlier-dataset"));
+        String lacking = confirmationOf("may lack batches before 3");
+        run(adding(events()).option("confirm", lacking));
         assertViews(13, 13);
     }
 
@@ -349,6 +350,13 @@ class SparkStreamIT {
 
         arrive(2);
         assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("may lack batches before 2");
+    }
+
+    private String confirmationOf(String refusal) {
+        return Advice.in(assertThatThrownBy(() -> run(adding(events())))
+                .hasMessageContaining(refusal)
+                .actual()
+                .getMessage());
     }
 
     /** A backup vouches only for what is older than its replicas' lag. */

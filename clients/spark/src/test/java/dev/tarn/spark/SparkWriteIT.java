@@ -464,7 +464,10 @@ class SparkWriteIT {
         writer(night.selectExpr("*", "1L as trust"), "guarded")
                 .option("expectRows", 2)
                 .save();
-        writer(night, "guarded").option("confirm", true).save();
+        assertThatThrownBy(
+                        () -> writer(night, "guarded").option("confirm", true).save())
+                .hasMessageContaining("must name its check");
+        writer(night, "guarded").option("confirm", "missing-column@1").save();
         Path trust = Files.writeString(dir.resolve("trust.csv"), "id,trust\n1,5\n");
         cluster.tarn("write", "guarded", trust.toString(), "--merge");
 

@@ -149,7 +149,7 @@ class CanaryTest {
                 .filter(key -> Keys.inBase(key, pushId, Rows.KEYS))
                 .forEach(key -> await(world, writer.putAsync(Keys.bytes(key), value)));
         world.history.add(new Event.PushSealed(pushId));
-        await(world, job.seal(List.of(await(world, writer.finish())), PushJob.Option.HOLD, PushJob.Option.CONFIRM));
+        await(world, job.seal(List.of(await(world, writer.finish())), PushJob.Option.HOLD, PushJob.Option.UNCHECKED));
         await(world, job.awaitDone());
         return pushId;
     }

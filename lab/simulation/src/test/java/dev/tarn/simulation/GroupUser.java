@@ -173,7 +173,7 @@ final class GroupUser {
         return commands.attempt("begin", PushJob.begin(client.tarn(), member.name, asOf, 0, options), true)
                 .flatMap(job -> commands.attempt("write", rows.apply(job), calm)
                         .flatMap(task -> commands.attempt(
-                                "hold", job.commit(List.of(task), PushJob.Option.CONFIRM, PushJob.Option.HOLD), calm))
+                                "hold", job.commit(List.of(task), PushJob.Option.UNCHECKED, PushJob.Option.HOLD), calm))
                         .map(_ -> new Held(job, member.current().after(data))));
     }
 

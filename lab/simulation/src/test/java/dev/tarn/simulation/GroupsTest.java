@@ -169,7 +169,7 @@ class GroupsTest {
                 TaskWriter task = job.newTask(1 << 20);
                 (options.patch() ? List.of(world.pick(KEYS)) : KEYS)
                         .forEach(key -> task.putAsync(key, label.getBytes(UTF_8)));
-                return task.finish().thenCompose(written -> job.commit(List.of(written), PushJob.Option.CONFIRM));
+                return task.finish().thenCompose(written -> job.commit(List.of(written), PushJob.Option.UNCHECKED));
             });
         }
 

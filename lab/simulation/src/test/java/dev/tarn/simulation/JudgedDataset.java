@@ -222,7 +222,8 @@ final class JudgedDataset {
     }
 
     private Optional<Written> seal(Written push, CompletableFuture<TaskResult> rows, boolean valid) {
-        var held = rows.thenCompose(task -> push.job.seal(List.of(task), PushJob.Option.CONFIRM, PushJob.Option.HOLD));
+        var held =
+                rows.thenCompose(task -> push.job.seal(List.of(task), PushJob.Option.UNCHECKED, PushJob.Option.HOLD));
         return commands.attempt("seal", held.thenApply(_ -> push), valid);
     }
 }

@@ -29,7 +29,7 @@ class LostVersionTest {
             quiet.runFor(10_000);
 
             assertThatThrownBy(() -> push(quiet, 2_000)).hasStackTraceContaining("--confirm");
-            push(quiet, 3_000, PushJob.Option.CONFIRM);
+            push(quiet, 3_000, PushJob.Option.UNCHECKED);
             quiet.runFor(5_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(3_000);
         });

@@ -117,7 +117,7 @@ class OverlappingPushesTest {
 
     private static PushJob holdEmpty(Quiet quiet) {
         PushJob job = quiet.begin(AsOf.NOW);
-        quiet.await(job.commit(List.of(), PushJob.Option.HOLD, PushJob.Option.CONFIRM));
+        quiet.await(job.commit(List.of(), PushJob.Option.HOLD, PushJob.Option.UNCHECKED));
         return job;
     }
 

@@ -79,7 +79,7 @@ class PatchDeletesTest {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
             PushJob backup = quiet.begin(AsOf.DEFAULT);
-            quiet.await(quiet.await(backup.beginDeltas()).seal(List.of(), PushJob.Option.CONFIRM));
+            quiet.await(quiet.await(backup.beginDeltas()).seal(List.of(), PushJob.Option.UNCHECKED));
             pushAnotherKey(quiet, backup);
         });
     }
@@ -201,7 +201,7 @@ class PatchDeletesTest {
                 .setDelta(delta)
                 .build());
         deltas.finish();
-        quiet.await(layer.seal(List.of(quiet.await(task.finish())), PushJob.Option.CONFIRM));
+        quiet.await(layer.seal(List.of(quiet.await(task.finish())), PushJob.Option.UNCHECKED));
         pushAnotherKey(quiet, backup);
     }
 }

@@ -130,7 +130,7 @@ final class Pusher {
         }
         onStage.accept(Stage.SEALING);
         PushJob.Option[] options = kind == Kind.HELD || kind == Kind.CANARY
-                ? new PushJob.Option[] {PushJob.Option.HOLD, PushJob.Option.CONFIRM}
+                ? new PushJob.Option[] {PushJob.Option.HOLD, PushJob.Option.UNCHECKED}
                 : new PushJob.Option[0];
         return job.seal(results, options)
                 .thenCompose(_ -> {

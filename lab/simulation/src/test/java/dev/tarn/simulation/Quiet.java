@@ -197,7 +197,7 @@ final class Quiet {
     void restore(SimBackup backup) {
         await(backup.carryIds(client, dataset()));
         PushJob job = begin(backup.restoring());
-        await(job.seal(List.of(await(backup.writeTo(job))), PushJob.Option.CONFIRM));
+        await(job.seal(List.of(await(backup.writeTo(job))), PushJob.Option.UNCHECKED));
         await(job.awaitDone());
     }
 

@@ -136,7 +136,7 @@ final class SimBackup {
                             .sum();
                     return task.finish()
                             .thenCompose(written ->
-                                    layer.seal(List.of(written.withRowsChecksum(checksum)), PushJob.Option.CONFIRM));
+                                    layer.seal(List.of(written.withRowsChecksum(checksum)), PushJob.Option.UNCHECKED));
                 })
                 .thenCompose(_ -> writeRows(push))
                 .whenComplete((_, failure) -> {

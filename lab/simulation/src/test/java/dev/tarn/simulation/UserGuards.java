@@ -107,7 +107,8 @@ final class UserGuards {
                             .build()));
         }
         PushJob restore = require(PushJob.begin(client.tarn(), name, backup.restoring(), 0, labelled()));
-        require(backup.writeToNew(restore).thenCompose(task -> restore.commit(List.of(task), PushJob.Option.CONFIRM)));
+        require(backup.writeToNew(restore)
+                .thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
 
         var begun = PushJob.begin(client.tarn(), name, AsOf.DEFAULT, 0, labelled());
         expect("undated push", begun, !dataset.oracle.writes().isEmpty(), "how recent its data is")

@@ -216,7 +216,7 @@ final class UserVersions {
     }
 
     private void hold(Job job) {
-        var loaded = job.push.commit(List.of(job.written), PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+        var loaded = job.push.commit(List.of(job.written), PushJob.Option.UNCHECKED, PushJob.Option.HOLD);
         job.held = commands.attempt("hold", loaded, isNewest(job.data) && !job.misfit)
                 .isPresent();
         if (!job.held) {
@@ -243,7 +243,7 @@ final class UserVersions {
         }
         CompletableFuture<PushResult> served = job.held
                 ? client.admin().releasePush(RandomUser.DATASET, idOf(job)).thenCompose(_ -> job.push.awaitDone())
-                : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
+                : job.push.commit(List.of(job.written), PushJob.Option.UNCHECKED);
         serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
             Version next = versionOf(job);
             pushNumbers.putIfAbsent(

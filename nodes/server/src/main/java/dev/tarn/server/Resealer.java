@@ -84,7 +84,9 @@ final class Resealer {
                         dataset,
                         push.getId(),
                         "It can't take over the ordered deletes of the served version, of which the log has lost a part."
-                                + " Push again, with " + Check.LOST_DELETES.flagOrSparkOption()
+                                + " Push again, with "
+                                + Check.LOST_DELETES.flagOrSparkOption(
+                                        States.currentVersion(dataset).getNumber())
                                 + " to do without those deletes");
             }
             activity.after(RETRY_MS, () -> work(datasetId, round + 1));

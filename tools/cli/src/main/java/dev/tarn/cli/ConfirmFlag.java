@@ -18,18 +18,17 @@ public final class ConfirmFlag {
     @Option(
             names = "--confirm",
             paramLabel = "CHECK",
-            arity = "0..1",
             preprocessor = Bare.class,
             converter = Names.class,
-            description = "Go on past the checks that refusals have named, as in --confirm=empty,key-count. Without a"
-                    + " name, it lifts every check.")
+            description = "Go on past the checks that refusals have named. Give each as its refusal printed it, as in"
+                    + " --confirm=skipped-part,empty@41.")
     List<Confirmed> given = new ArrayList<>();
 
     public Confirmed checks() {
         return given.stream().reduce(Confirmed.NONE, Confirmed::and);
     }
 
-    /** Names must follow an equals sign. The word after a bare --confirm may be a dataset or a path. */
+    /** Has a bare --confirm refused as such. The word after it may be a dataset or a path, so names follow an equals sign. */
     static final class Bare implements IParameterPreprocessor {
         @Override
         @SuppressWarnings("JdkObsolete") // The interface has it.

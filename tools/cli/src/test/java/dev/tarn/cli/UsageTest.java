@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +75,33 @@ class UsageTest {
         Files.writeString(cut, "id,n\nann,123456\n");
         assertThat(writeError(cut)).as("one part at a time").contains(connects);
         assertThat(writeError(parts)).contains("1 of 2 shards");
-        assertThat(writeError(parts, "--confirm")).contains(connects);
+        assertThat(writeError(parts, "--confirm=missing-shard")).contains(connects);
+    }
+
+    /** S609. */
+    @ParameterizedTest
+    @ValueSource(strings = {"push d a.csv", "write d a.csv", "ingest d --brokers b:1 --topic t", "export d a.avro"})
+    void aLoadOrExportTakesNoConfirmationThatCouldStayInAJob(String line) {
+        Map.of(
+                        line + " --confirm",
+                        "must name its check",
+                        line.replaceFirst(" ", " --confirm "),
+                        "must name its check",
+                        line + " --confirm=true",
+                        "must name its check",
+                        line + " --confirm=utc-times,empty",
+                        "as empty@VERSION",
+                        line + " --confirm=empty@any",
+                        "as empty@VERSION",
+                        line + " --confirm=bad-run",
+                        "as bad-run@STATE",
+                        line + " --confirm=utc-times@3",
+                        "takes no state")
+                .forEach((wrong, advice) -> {
+                    CommandResult result = run(wrong.split(" "));
+                    assertThat(result.exitCode()).as(wrong).isEqualTo(2);
+                    assertThat(result.stderr()).as(wrong).contains(advice);
+                });
     }
 
     private String writeError(Path input, String... options) {

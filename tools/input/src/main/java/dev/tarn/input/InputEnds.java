@@ -58,8 +58,8 @@ public final class InputEnds {
                 .build();
     }
 
-    /** Returns what this push's manifest should say of its input. */
-    public Manifest requireLike(Manifest served, Confirmed confirmed) {
+    /** Returns what this push's manifest should say of its input. The version is the served one, for refusals to name. */
+    public Manifest requireLike(Manifest served, long version, Confirmed confirmed) {
         List<Path> folders = files.stream()
                 .filter(file -> Shards.isNumbered(file.path()))
                 .map(file -> file.path().toAbsolutePath().getParent())
@@ -67,27 +67,27 @@ public final class InputEnds {
                 .toList();
         Optional<Path> unmarked =
                 folders.stream().filter(folder -> !isMarked(folder)).findFirst();
-        if (served.getInputWasMarked()) {
-            refuse(unmarked, " has no " + JobMarkers.SUCCESS, Check.NO_MARKER, confirmed);
+        if (served.getInputWasMarked() && !confirmed.has(Check.NO_MARKER)) {
+            refuse(unmarked, " has no " + JobMarkers.SUCCESS, Check.NO_MARKER.flag());
         }
         List<Csv> tables = S3Files.lookAtEach(files, Found::path, InputEnds::csv).stream()
                 .flatMap(Optional::stream)
                 .toList();
-        if (served.getInputEndedLines()) {
+        if (served.getInputEndedLines() && !confirmed.has(Check.OPEN_LINE)) {
             Optional<Path> open = tables.stream()
                     .filter(table -> !table.endsItsLine && table.file.bytes() >= BLOCK_BYTES)
                     .map(table -> table.file.path())
                     .findFirst();
-            refuse(open, " ends within a line", Check.OPEN_LINE, confirmed);
+            refuse(open, " ends within a line", Check.OPEN_LINE.flag(version));
         }
-        return requireAsManyParts(served, confirmed)
+        return requireAsManyParts(served, version, confirmed)
                 .setInputWasMarked(!folders.isEmpty() && unmarked.isEmpty())
                 .setInputEndedLines(!tables.isEmpty() && tables.stream().allMatch(Csv::endsItsLine))
                 .build();
     }
 
     /** A lost last part leaves no hole, and the marker stays. But most jobs write the same number of parts each time. */
-    private Manifest.Builder requireAsManyParts(Manifest served, Confirmed confirmed) {
+    private Manifest.Builder requireAsManyParts(Manifest served, long version, Confirmed confirmed) {
         List<Found> parts =
                 files.stream().filter(file -> Shards.isOpenEnded(file.path())).toList();
         if (parts.isEmpty()) {
@@ -105,7 +105,7 @@ public final class InputEnds {
                     "The input ends with " + last + ", and has " + parts.size() + " parts where the served push had "
                             + served.getInputParts()
                             + ", so it seems cut short. Copy it again, or give --expect-rows the"
-                            + " job's own count. To load it as it is, add " + Check.FEWER_PARTS.flag());
+                            + " job's own count. To load it as it is, add " + Check.FEWER_PARTS.flag(version));
         }
         return Manifest.newBuilder()
                 .setInputParts(parts.size())
@@ -133,13 +133,13 @@ public final class InputEnds {
         }
     }
 
-    private static void refuse(Optional<Path> path, String fault, Check check, Confirmed confirmed) {
-        if (path.isPresent() && !confirmed.has(check)) {
+    private static void refuse(Optional<Path> path, String fault, String wayOn) {
+        if (path.isPresent()) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     path.get() + fault
                             + ", unlike the input of the served push, so it seems cut short. Copy it again, or to"
-                            + " load it as it is, add " + check.flag());
+                            + " load it as it is, add " + wayOn);
         }
     }
 }

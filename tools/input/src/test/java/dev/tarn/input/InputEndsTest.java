@@ -109,7 +109,8 @@ class InputEndsTest {
 
     private void push(Path path, Check... confirmed) {
         try (InputFiles files = InputFiles.find(List.of(path))) {
-            var manifest = files.ends().requireLike(InputEnds.served(dataset.build(), false), Confirmed.of(confirmed));
+            var manifest =
+                    files.ends().requireLike(InputEnds.served(dataset.build(), false), 7, Confirmed.of(confirmed));
             dataset.getPushesBuilder(0).setManifest(manifest);
         }
     }

@@ -5,6 +5,7 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
@@ -29,9 +30,9 @@ public final class CountedWrites {
 
     private CountedWrites() {}
 
-    /** If the log can't tell, it throws unless {@code confirmed} or replicas still know the ids, and then answers that none counted. */
+    /** If the log can't tell, it throws unless that is confirmed or replicas still know the ids, and then answers that none counted. */
     public static Predicate<Change> find(
-            TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs, boolean confirmed) {
+            TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs, Confirmed confirmed) {
         try {
             return search(client, dataset, changes, fromMs, untilMs);
         } catch (TarnException e) {
@@ -40,14 +41,16 @@ public final class CountedWrites {
             }
             String doubt = "An earlier run stopped in the middle of a batch, and the log can't tell how much of it was"
                     + " saved: " + e.getMessage();
-            if (!confirmed
+            // Only the upgrade from a release without marks leaves such a batch, so a dataset has one incident.
+            String incident = Check.tag(dataset.getId());
+            if (!confirmed.has(Check.UNFINISHED_BATCH, incident)
                     && TarnClient.await(Cut.logTime(client, dataset)).toEpochMilli() - fromMs
                             > Limits.ID_WINDOW_MS / 2) {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         doubt + ". To write its " + changes.size()
                                 + " changes again, and perhaps count some twice, add "
-                                + Check.UNFINISHED_BATCH.flagOrSparkOption(),
+                                + Check.UNFINISHED_BATCH.flagOrSparkOption(incident),
                         e);
             }
             LOG.warn("{}. Writing it again", doubt);

@@ -227,7 +227,7 @@ public final class States {
         if (push.getLabel().isEmpty() && !served.isEmpty() && !confirmed.has(Check.NO_LABEL)) {
             throw Rejections.conflict("Dataset " + dataset.getSpec().getName() + " serves the label '" + served
                     + "', and the push has none, so no write with a label would count. Give --label, or if that is intended, "
-                    + Check.NO_LABEL.flagOrSparkOption());
+                    + Check.NO_LABEL.flagOrSparkOption(currentVersion(dataset).getNumber()));
         }
     }
 

@@ -23,13 +23,17 @@ public final class KeyCounts {
         if (confirmed.has(keys == 0 ? Check.EMPTY : Check.KEY_COUNT)) {
             return;
         }
+        Version current = States.currentVersion(dataset);
         if (keys == 0) {
-            throw Rejections.conflict("The push is empty. If that is intended, add " + Check.EMPTY.flagOrSparkOption());
+            throw Rejections.conflict("The push is empty. If that is intended, add "
+                    + Check.EMPTY.flagOrSparkOption(current.getNumber())
+                    + (push.getPatch()
+                            ? ". A job whose patches may be empty can keep " + Check.EMPTY_PATCH.flag()
+                            : ""));
         }
         if (push.getPatch()) {
             return;
         }
-        Version current = States.currentVersion(dataset);
         List<Push> patches = Patches.of(dataset, current);
         // The push may have the keys of the patches that stay on top of it, but needn't.
         List<Long> staying = Patches.prospect(dataset, push).getPatchesList();
@@ -41,7 +45,7 @@ public final class KeyCounts {
         if (before > 0 && Math.max(keys, before) >= FEW_KEYS && (2 * keys < replaced || keys > 4 * before)) {
             throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
                     + (patches.isEmpty() ? "" : "about ") + before + ". If that is intended, add "
-                    + Check.KEY_COUNT.flagOrSparkOption());
+                    + Check.KEY_COUNT.flagOrSparkOption(current.getNumber()));
         }
     }
 

@@ -346,7 +346,8 @@ public final class PushRules {
             throw Rejections.conflict(
                     "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has " + streamed
                             + " streamed ones, and it replaces all from before its as-of time. If that is intended, add "
-                            + Check.KEY_COUNT.flagOrSparkOption());
+                            + Check.KEY_COUNT.flagOrSparkOption(
+                                    States.currentVersion(dataset).getNumber()));
         }
     }
 

@@ -56,7 +56,8 @@ class AwkwardRestoresIT extends FedDataset {
         tarn(add("second"));
         Path backup = dir.resolve("rows.backup");
         tarn("export NAME " + backup);
-        tarn("push NAME --patch " + file("patch.csv", "id,n\n2,7\n") + " --confirm=missing-column --as-of " + ofPatch);
+        tarn("push NAME --patch " + file("patch.csv", "id,n\n2,7\n") + " --confirm=missing-column@"
+                + tarn("status NAME").get("version") + "  --as-of " + ofPatch);
 
         String push = "push NAME " + backup + " --as-of " + before;
         assertThat(refusal(push)).contains("drop a patch", "--confirm=hidden-writes");

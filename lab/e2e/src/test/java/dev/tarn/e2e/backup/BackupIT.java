@@ -28,6 +28,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.push.feed.PausedFeeds;
 import dev.tarn.records.Json;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -97,7 +98,7 @@ class BackupIT {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
         assertThat(result.stderr())
                 .contains("1 key without a required field", "removed fields [gone]", "which values expire", "grown");
-        assertThat(cluster.tarn("push", "gaps", path("gaps.avro"), "--as-of", "now", "--confirm")
+        assertThat(Advice.follow(cluster, "push", "gaps", path("gaps.avro"), "--as-of", "now")
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);
@@ -161,7 +162,7 @@ class BackupIT {
             keys.parallelStream().forEach(key -> write(name, RecordWrite.add(key, Map.of("a", 1))));
             cluster.tarn("export", name, part, "--part", parts.indexOf(part) + 1 + "/2", "--of-version", "1");
         }
-        assertThat(cluster.run("push", name, parts.getFirst(), "--as-of", "now", "--confirm")
+        assertThat(Advice.run(cluster, "push", name, parts.getFirst(), "--as-of", "now")
                         .stderr())
                 .contains("lack part 2/2");
         assertThat(cluster.tarn("push", name, parts.getFirst(), parts.getLast(), "--as-of", cut)
@@ -198,7 +199,7 @@ class BackupIT {
         write("carried", RecordWrite.put("k", Map.of("a", 5)));
         String night = file("night.jsonl", "{'id':'other','a':1}");
 
-        assertThat(cluster.tarn("push", "carried", night, "--as-of", cut, "--compress", "--confirm")
+        assertThat(Advice.follow(cluster, "push", "carried", night, "--as-of", cut, "--compress")
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);

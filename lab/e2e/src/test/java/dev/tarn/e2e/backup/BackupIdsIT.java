@@ -6,6 +6,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.ClusterFiles;
 import dev.tarn.e2e.support.Exports;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ class BackupIdsIT {
         assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':11}");
         assertThat(cluster.tarn("explain", "ids-restored", "k").toString()).contains("repeat");
 
-        cluster.tarn("push", "ids-restored", backup, "--as-of=now", "--confirm");
+        Advice.follow(cluster, "push", "ids-restored", backup, "--as-of=now");
         add("ids-restored", 1);
         assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':1}");
     }

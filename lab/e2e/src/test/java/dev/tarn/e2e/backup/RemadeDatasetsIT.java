@@ -67,7 +67,7 @@ class RemadeDatasetsIT extends FedDataset {
         tarn("dataset restore " + backup);
         tarn("restore NAME " + backup);
 
-        assertThat(refusal(service + " --confirm=earlier-dataset")).contains("Take it out");
+        assertThat(refusal(service + " --confirm=earlier-dataset@00000000")).contains("Leave the option out");
         assertThat(refusal(service)).contains("Leave the option out");
         assertThat(rows()).containsExactly("1=1");
         tarn(ingest("--add n --replay-from 1 " + ownGroup()));

@@ -21,6 +21,7 @@ import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.LedgerState;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -219,14 +220,9 @@ class ErasureIT {
                         IntStream.range(0, 500).mapToObj(i -> (i % 2 == 0 ? "gone-" : "other-") + i))
                 .map(id -> "{'id':'%s','t':2,'n':2,'text':'%s'}".formatted(id, text(id)))
                 .toArray(String[]::new));
-        cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
-        cluster.tarn(
-                "push",
-                "people",
-                file(row("gone-patched", 3), row("patched", 3)),
-                "--as-of=now",
-                "--patch",
-                "--confirm");
+        Advice.follow(cluster, "push", "people", wordy, "--as-of=now", "--compress");
+        Advice.follow(
+                cluster, "push", "people", file(row("gone-patched", 3), row("patched", 3)), "--as-of=now", "--patch");
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
@@ -308,7 +304,7 @@ class ErasureIT {
                                 .orElseThrow());
         assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":11},null,null]");
 
-        cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
+        Advice.follow(cluster, "push", "people", wordy, "--as-of=now", "--compress");
         assertThat(ClusterFiles.with(cluster, "of gone-")).isEmpty();
     }
 

@@ -25,6 +25,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,7 +147,7 @@ class ErasureModelIT {
             case LOAD_AN_EXPORT -> {
                 Export export = pick(exports);
                 if (export.isBackup() || random.nextBoolean()) {
-                    load(export, "push", "--as-of=now", "--confirm");
+                    load(export, "push", "--as-of=now");
                 } else {
                     load(export, "write", "--replace");
                 }
@@ -187,7 +188,7 @@ class ErasureModelIT {
         String key = pick(List.copyOf(rows.keySet()));
         Path badValue = Files.writeString(dir.resolve("bad.csv"), "id,n,text\n%s,%1$s,%s\n".formatted(key, text(key)));
         for (String input : List.of(file(List.of(key, key)), badValue.toString())) {
-            assertThatThrownBy(() -> cluster.tarn("push", "members", input, "--as-of=now", "--confirm=key-count"))
+            assertThatThrownBy(() -> Advice.follow(cluster, "push", "members", input, "--as-of=now"))
                     .hasMessageContaining(key);
         }
         erase(key);
@@ -197,7 +198,7 @@ class ErasureModelIT {
     private void tryWrongBackup() {
         TarnClient.await(client.admin().erasures("items").erase(KEYS, new Session()));
         String backup = dir.resolve("items.backup").toString();
-        cluster.tarn("push", "members", backup, pick(List.of("--hold", "--canary=east")), "--as-of=now", "--confirm");
+        Advice.follow(cluster, "push", "members", backup, pick(List.of("--hold", "--canary=east")), "--as-of=now");
         cluster.tarn("abort", "members");
     }
 
@@ -307,7 +308,9 @@ class ErasureModelIT {
     private void load(Export input, String command, String... options) {
         taken.add(command + " " + Path.of(input.file()).getFileName());
         try {
-            cluster.tarn(ObjectArrays.concat(new String[] {command, "members", input.file()}, options, String.class));
+            Advice.follow(
+                    cluster,
+                    ObjectArrays.concat(new String[] {command, "members", input.file()}, options, String.class));
             rows.putAll(input.rows());
         } catch (AssertionError refusal) {
             String ledger = InheritedErasuresIT.ledgerIn(refusal.getMessage());

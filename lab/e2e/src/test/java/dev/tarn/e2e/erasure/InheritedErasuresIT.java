@@ -10,6 +10,7 @@ import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.push.ExportMark;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -89,8 +90,7 @@ class InheritedErasuresIT {
         assertThat(served("reused")).isEqualTo("abcd");
 
         remake("reused");
-        assertThat(cluster.run("push", "reused", rows(KEYS), "--confirm").stderr())
-                .contains("--take-over");
+        assertThat(Advice.run(cluster, "push", "reused", rows(KEYS)).stderr()).contains("--take-over");
         assertThat(cluster.run("write", "reused", rows(KEYS)).stderr()).contains("--take-over");
         cluster.tarn("erase", "reused", "--take-over", ledgerIn(refusal));
         cluster.tarn("push", "reused", rows(KEYS));
@@ -324,7 +324,7 @@ class InheritedErasuresIT {
         String avro = asIfForeign(export("abroad", "avro", "--batch=1"));
         cluster.tarn("push", load("home"), backup, "--hold");
         cluster.tarn("abort", "home");
-        assertThat(cluster.run("push", "home", avro, "--confirm").stderr()).contains("--ledger FILE");
+        assertThat(Advice.run(cluster, "push", "home", avro).stderr()).contains("--ledger FILE");
         assertThat(served("home")).isEqualTo("abcd");
 
         cluster.tarn("push", "home", avro, "--confirm=missing-erasures");

@@ -7,6 +7,7 @@ import com.google.common.collect.ObjectArrays;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Signals;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -79,7 +80,7 @@ class IngestPositionIT {
         assertStops(cluster.run(inDefaultGroup), "may already hold its messages");
         cluster.tarn("activate", name);
         send(0, "{'n':1}");
-        assertStops(cluster.run(ingest("--add", "n", "--once", "--confirm")), "nothing shows");
+        assertStops(Advice.run(cluster, ingest("--add", "n", "--once")), "nothing shows");
         cluster.tarn("push", name, backup);
 
         assertStops(cluster.run(inDefaultGroup), "may already hold its messages");
@@ -88,7 +89,7 @@ class IngestPositionIT {
         move(new OffsetAndMetadata(1));
         assertStops(cluster.run(ingest("--add", "n", "--once")), "from offset 1 to 2 are older than the export");
         move(fed);
-        cluster.tarn(ingest("--add", "n", "--once", "--confirm"));
+        Advice.follow(cluster, ingest("--add", "n", "--once"));
         assertSum(3);
     }
 

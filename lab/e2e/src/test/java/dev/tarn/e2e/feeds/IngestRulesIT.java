@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
@@ -101,7 +102,7 @@ class IngestRulesIT {
 
         assertFails(cluster.run(ingest()), "Deletes may have been missed", "delete.retention.ms", "--confirm");
         assertRows("{'id':'a','n':1,'m':1}");
-        cluster.tarn(ingest("--confirm"));
+        Advice.follow(cluster, ingest());
         cluster.tarn(ingest());
         assertRows("{'id':'a','n':1,'m':1}", "{'id':'b','n':2,'m':2}");
     }

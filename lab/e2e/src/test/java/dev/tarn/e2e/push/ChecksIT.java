@@ -32,17 +32,45 @@ class ChecksIT {
         assertRefused(cluster.run("push", name, night(1000)), "--confirm=skipped-part");
         cluster.tarn("push", name, night(1000), "--confirm=skipped-part");
 
-        assertRefused(cluster.run("push", name, night(2), "--confirm=skipped-part"), "--confirm=key-count");
-        assertRefused(cluster.run("push", name, night(0), "--confirm=skipped-part,key-count"), "--confirm=empty");
+        assertRefused(cluster.run("push", name, night(2), "--confirm=skipped-part"), "--confirm=key-count@1");
+        assertRefused(cluster.run("push", name, night(0), "--confirm=skipped-part,key-count@1"), "--confirm=empty@1");
         assertThat(Exports.rows(cluster, name)).hasSize(1000);
-        cluster.tarn("push", name, night(2), "--confirm=skipped-part", "--confirm=key-count");
+        cluster.tarn("push", name, night(2), "--confirm=skipped-part", "--confirm=key-count@1");
         assertThat(Exports.rows(cluster, name)).hasSize(2);
 
         CommandResult misspelt = cluster.run("push", name, night(0), "--confirm=emtpy");
         assertThat(misspelt.exitCode()).isEqualTo(2);
         assertThat(misspelt.stderr()).contains("no check 'emtpy'", "key-count");
-        cluster.tarn("push", "--confirm", name, night(0));
+        assertThat(Exports.rows(cluster, name)).hasSize(2);
+    }
+
+    /** S609. */
+    @Test
+    void aConfirmationThatStaysInAJobCoversNoLaterNight() throws IOException {
+        String name = create("staying");
+        String gap = "--confirm=skipped-part";
+        String full = night(1000);
+        String empty = night(0);
+        cluster.tarn("push", name, full, gap);
+        cluster.tarn("push", name, empty, gap, "--confirm=empty@1");
         assertThat(Exports.rows(cluster, name)).isEmpty();
+
+        cluster.tarn("rollback", name);
+        assertRefused(cluster.run("push", name, empty, gap, "--confirm=empty@1"), "--confirm=empty@3");
+        assertThat(Exports.rows(cluster, name)).hasSize(1000);
+    }
+
+    @Test
+    void aJobMaySayForGoodThatItsPatchesCanBeEmpty() throws IOException {
+        String name = create("quiet-hours");
+        String kept = "--confirm=skipped-part,empty-patch";
+        String empty = night(0);
+        cluster.tarn("push", name, night(10), kept);
+        String asOf = "--as-of=" + cluster.tarn("cut", name).get("cut").asText();
+        assertRefused(cluster.run("push", name, empty, "--patch", asOf, "--confirm=skipped-part"), "empty-patch");
+        cluster.tarn("push", name, empty, "--patch", asOf, kept);
+        assertRefused(cluster.run("push", name, empty, asOf, kept), "--confirm=empty@2");
+        assertThat(Exports.rows(cluster, name)).hasSize(10);
     }
 
     /** S610. */

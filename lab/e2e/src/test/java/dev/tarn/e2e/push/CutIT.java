@@ -11,6 +11,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -122,7 +123,7 @@ class CutIT {
 
     private CommandResult push(String name, String asOf) throws IOException {
         Path rows = Files.writeString(temp.resolve("rows.jsonl"), "{\"id\": -1, \"text\": \"pushed\"}\n");
-        return cluster.run("push", name, rows.toString(), "--as-of", asOf, "--confirm");
+        return Advice.run(cluster, "push", name, rows.toString(), "--as-of", asOf);
     }
 
     private void assertShows(String name, int from, int to) {

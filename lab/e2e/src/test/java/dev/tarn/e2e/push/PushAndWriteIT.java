@@ -10,6 +10,7 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.protocol.Limits;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -82,12 +83,12 @@ class PushAndWriteIT {
         String narrow = file("narrow.csv", "id,n\n1,2\n");
         assertFails(cluster.run("push", name, narrow), "narrow.csv lacks column 'late'", "--confirm");
         assertFails(cluster.run("push", name, file("a-0-of-2.csv", "id,n,late\n1,3,\n")), "1 of 2 shards");
-        cluster.tarn("push", name, narrow, "--confirm");
+        Advice.follow(cluster, "push", name, narrow);
         cluster.tarn("push", name, narrow);
         String sparse = file("sparse.jsonl", "{'id':1,'late':2}");
         assertFails(cluster.run("push", name, sparse), "Every row of JSON lacks column 'n'", "--confirm");
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2,'late':null}");
-        cluster.tarn("push", name, sparse, "--confirm");
+        Advice.follow(cluster, "push", name, sparse);
         cluster.tarn("push", name, sparse);
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':null,'late':2.0}");
     }
@@ -97,7 +98,7 @@ class PushAndWriteIT {
         String name = create("push-over-stream");
         String night = file("night.csv", "id,n\n1,1\n");
         cluster.tarn("push", name, file("first.csv", "id,n,trust,gone\n1,1,1,1\n"));
-        cluster.tarn("push", name, night, "--confirm");
+        Advice.follow(cluster, "push", name, night);
         String before = cluster.tarn("cut", name).get("cut").asText();
         cluster.tarn("write", name, file("trust.csv", "id,trust\n1,5\n"), "--merge");
         assertFails(cluster.run("push", name, night), "time up to which the data is complete", "`now` hides");
@@ -112,7 +113,7 @@ class PushAndWriteIT {
         assertFails(cluster.run("push", name, night, "--as-of", "now"), "lacks column 'trust'", "--confirm");
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'trust':5,'gone':null}");
 
-        cluster.tarn("push", name, night, "--as-of", "now", "--confirm");
+        Advice.follow(cluster, "push", name, night, "--as-of", "now");
         cluster.tarn("push", name, night, "--as-of", "now", "--confirm=hidden-writes");
     }
 
@@ -123,7 +124,7 @@ class PushAndWriteIT {
         file("night/part-00000.csv", "id,n\n1,1\n");
         file("night/part-00001.csv", "id,n\n2,1\n");
         file("night/_SUCCESS", "");
-        assertFails(cluster.run("push", name, night, "--expect-rows", "3", "--confirm"), "expects 3 rows", "has 2");
+        assertFails(Advice.run(cluster, "push", name, night, "--expect-rows", "3"), "expects 3 rows", "has 2");
         assertThat(cluster.tarn("status", name).get("version").asLong()).isZero();
 
         file("night/part-00002.csv", "id,n\n2,2\n");

@@ -73,7 +73,7 @@ class ReleasesIT {
         assertThat(cluster.run("push", name, rows("tiny"), "--as-of=now").stderr())
                 .contains("1000 streamed", "--confirm");
         assertThat(read(east, ReadOptions.in(session))).isEqualTo("0: streamed streamed");
-        push("tiny", "--confirm");
+        push("tiny", "--confirm=key-count@0", "--confirm=hidden-writes");
         assertThat(read(east, ReadOptions.in(session))).isEqualTo("1: tiny tiny");
         cluster.tarn("rollback", name);
         assertThat(read(west, ReadOptions.in(session))).isEqualTo("2: streamed streamed");

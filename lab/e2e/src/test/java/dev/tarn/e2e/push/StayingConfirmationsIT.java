@@ -3,6 +3,7 @@ package dev.tarn.e2e.push;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.e2e.support.FedDataset;
+import dev.tarn.testing.Advice;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,17 +16,18 @@ class StayingConfirmationsIT extends FedDataset {
         create("staying-confirmation", "");
         createTopic(1);
         String plain = "--add n --skip-bad";
-        String service = plain + " --confirm=bad-run";
         sendBadRun();
-        assertThat(refusal(ingest(plain))).contains("--confirm=bad-run");
+        String advised = Advice.flagIn(refusal(ingest(plain)));
+        assertThat(advised).startsWith("--confirm=bad-run@0:0-25/");
+        String service = plain + " " + advised;
         tarn(ingest(service));
 
         sendBadRun();
-        assertThat(refusal(ingest(service))).contains("from offset 26", "Take it out");
+        String second = refusal(ingest(service));
+        assertThat(second).contains("from offset 26", "--confirm=bad-run@0:26-51/");
         assertThat(rows()).containsExactly("1=1");
 
-        assertThat(refusal(ingest(plain))).contains("--confirm=bad-run");
-        tarn(ingest(service));
+        tarn(ingest(service + " " + Advice.flagIn(second)));
         assertThat(rows()).containsExactly("1=2");
     }
 

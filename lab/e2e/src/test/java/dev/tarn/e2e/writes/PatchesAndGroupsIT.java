@@ -128,7 +128,7 @@ class PatchesAndGroupsIT {
                     .contains("'goen'", "Nothing was saved");
         }
         cluster.tarn("write", "stored-flag", file("{'id':2,'gone':false}"), "--delete-if=removed");
-        cluster.tarn("write", "stored-flag", json, "--delete-if=removed", "--confirm");
+        cluster.tarn("write", "stored-flag", json, "--delete-if=removed", "--confirm=delete-flag");
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.rules.Ruling;
 import dev.tarn.records.Schemas;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -152,7 +153,7 @@ class SchemasIT {
                 .extracting(row -> row.get("a"))
                 .containsExactly(1, 2);
         cluster.tarn("dataset", "schema", "broken");
-        cluster.tarn("push", "broken", file("{'id':1,'a':3,'b':4}"), "--as-of", "now", "--confirm");
+        Advice.follow(cluster, "push", "broken", file("{'id':1,'a':3,'b':4}"), "--as-of", "now");
         assertThat(get("broken")).isEqualTo("{'a':3,'b':4}");
     }
 

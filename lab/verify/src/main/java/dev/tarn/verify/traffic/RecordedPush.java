@@ -108,14 +108,14 @@ public final class RecordedPush {
     /** Call it once {@code writeUpTo(1)} has completed. */
     public CompletableFuture<Void> seal() {
         history.add(new Event.PushSealed(job.target().pushId()));
-        return job.seal(tasks, PushJob.Option.CONFIRM);
+        return job.seal(tasks, PushJob.Option.UNCHECKED);
     }
 
     /** All stages after the first, for a push that is loaded and not served. */
     public CompletableFuture<PushResult> hold() {
         return writeUpTo(1).thenCompose(_ -> {
             history.add(new Event.PushSealed(job.target().pushId()));
-            return job.commit(tasks, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+            return job.commit(tasks, PushJob.Option.UNCHECKED, PushJob.Option.HOLD);
         });
     }
 

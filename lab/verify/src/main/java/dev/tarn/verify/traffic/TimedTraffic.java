@@ -193,10 +193,10 @@ public final class TimedTraffic {
         long pushId = job.target().pushId();
         history.add(new Event.PushSealed(pushId));
         if (random.nextBoolean()) {
-            return job.commit(List.of(task), PushJob.Option.CONFIRM).thenAccept(_ -> {});
+            return job.commit(List.of(task), PushJob.Option.UNCHECKED).thenAccept(_ -> {});
         }
         String region = anyClient().region();
-        return job.commit(List.of(task), PushJob.Option.CONFIRM, PushJob.Option.HOLD)
+        return job.commit(List.of(task), PushJob.Option.UNCHECKED, PushJob.Option.HOLD)
                 .thenCompose(_ -> admin.tryPush(name, pushId, region, CANARY_TIMEOUT))
                 .thenComposeAsync(_ -> pause(), loop)
                 .thenCompose(_ -> random.nextBoolean()

@@ -35,6 +35,8 @@ final class ExportedAdditions {
         }
         Push push = States.push(dataset, job.target().pushId()).orElseThrow();
         long endMs = export.hasAsOfMs() ? export.getAsOfMs() : Long.MAX_VALUE;
+        String wayOn =
+                Check.EXPORTED_ADDITIONS.flag(States.currentVersion(dataset).getNumber());
         List<Long> ends;
         try (LogAdmin log = new PositionedAdmin(new KafkaLogAdmin(client.cluster()), client.admin()::state)) {
             log.follow(client.admin().state().getMembers());
@@ -46,12 +48,12 @@ final class ExportedAdditions {
                         boolean mayBeInRows = mayHaveWrites && logged.appendTimeMs() <= endMs;
                         if (write.hasAdd() || write.hasAppend()) {
                             if (mayBeInRows) {
-                                throw refusal(logged.appendTimeMs());
+                                throw refusal(logged.appendTimeMs(), wayOn);
                             }
                             if (mayHaveEvents
                                     && write.hasEventMs()
                                     && write.getEventMs() < export.getEventsUnknownBeforeMs()) {
-                                throw refusalOfEvent(write.getEventMs());
+                                throw refusalOfEvent(write.getEventMs(), wayOn);
                             }
                         }
                         return mayBeInRows || mayHaveEvents;
@@ -59,21 +61,21 @@ final class ExportedAdditions {
         }
     }
 
-    private static TarnException refusalOfEvent(long eventMs) {
+    private static TarnException refusalOfEvent(long eventMs, String wayOn) {
         return new TarnException(
                 ErrorCode.CONFLICT,
                 "An event of " + Instant.ofEpochMilli(eventMs)
                         + " was saved after the push's as-of time, and the export doesn't say whether a"
                         + " patch had counted it. Push a new .backup, which keeps each key's event time. To accept that it may count twice or not at all, add "
-                        + Check.EXPORTED_ADDITIONS.flag());
+                        + wayOn);
     }
 
-    private static TarnException refusal(long savedMs) {
+    private static TarnException refusal(long savedMs, String wayOn) {
         return new TarnException(
                 ErrorCode.CONFLICT,
                 "An addition or append was saved at " + Instant.ofEpochMilli(savedMs)
                         + ", after the push's as-of time. The export may have it too, so it could count twice. Push a new"
                         + " .backup or .avro export of this dataset, which names its writes. If you know that this export"
-                        + " has none from after the as-of time, add " + Check.EXPORTED_ADDITIONS.flag());
+                        + " has none from after the as-of time, add " + wayOn);
     }
 }

@@ -168,12 +168,8 @@ public final class FilePush {
             if (backup.isPresent() && job.target().patch()) {
                 throw new TarnException(ErrorCode.INVALID, "A backup can't be restored as a patch. Leave out --patch");
             }
-            Inheritance erasures = Inheritance.of(
-                    client,
-                    job.dataset(),
-                    files.exports(),
-                    backup.isPresent(),
-                    PushJob.Option.of(options).confirmed());
+            Inheritance erasures =
+                    Inheritance.of(client, job.dataset(), files.exports(), backup.isPresent(), job.confirmed(options));
             erasures.notice().ifPresent(notes);
             job.inherit(erasures);
             files.onExportedLines(erasures::meet);
@@ -219,13 +215,14 @@ public final class FilePush {
         PushColumns columns = job.checkColumns(schemas, deleteIf == null ? declared : Map.of(), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
-        Confirmed confirmed = PushJob.Option.of(options).confirmed();
+        Confirmed confirmed = job.confirmed(options);
         Manifest served = InputEnds.served(job.dataset(), job.target().patch());
         // A patch has any size, and the job's own count is the better proof.
         Confirmed ofEnds = job.target().patch() || !expected.equals(ExpectedRows.ANY)
                 ? confirmed.and(Check.FEWER_PARTS)
                 : confirmed;
-        columns.noteInput(files.exported().isPresent() ? served : files.ends().requireLike(served, ofEnds));
+        columns.noteInput(
+                files.exported().isPresent() ? served : files.ends().requireLike(served, job.servedAtStart(), ofEnds));
         if (!confirmed.has(Check.REMOVED_COLUMN)) {
             schemas.requireShown();
             codec = codec.newestOnly();
@@ -288,7 +285,7 @@ public final class FilePush {
         columns.leaveUnserved(unserved.empty());
         // The file is known to be whole, and may rightly have no row.
         PushJob.Option[] sealWith = rows.replacesNothing()
-                ? ObjectArrays.concat(options, PushJob.Option.confirm(Check.EMPTY, Check.KEY_COUNT))
+                ? ObjectArrays.concat(options, new PushJob.Option(false, Confirmed.of(Check.EMPTY, Check.KEY_COUNT)))
                 : options;
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();

@@ -202,7 +202,7 @@ public final class PushCommand extends Subcommand {
         if (hides || (given.movesWithThePush() && !isRestored)) {
             push.findHiddenWrites(files, confirm.checks(), hides);
         }
-        if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
+        if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS, job.servedAtStart())) {
             push.checkAdditions(client, files);
         }
         if (!hides && !confirm.checks().has(Check.HIDDEN_WRITES)) {

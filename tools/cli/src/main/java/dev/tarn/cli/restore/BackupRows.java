@@ -157,7 +157,7 @@ public final class BackupRows {
             await(layer.job()
                     .seal(
                             List.of(await(layer.task().finish()).withRowsChecksum(deltasChecksum.sum())),
-                            PushJob.Option.CONFIRM));
+                            PushJob.Option.UNCHECKED));
         }
         Optional<TaskResult> notes = eventTimes.finish();
         long noted = notes.stream()

@@ -199,8 +199,8 @@ final class DatasetRestore {
         FilePush push = new FilePush(client, job, null, false, ExpectedRows.ANY, notes);
         push.restoreExactly();
         return dataset.getGroup().isEmpty()
-                ? push.run(files, PushJob.Option.CONFIRM)
-                : push.run(files, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+                ? push.run(files, PushJob.Option.UNCHECKED)
+                : push.run(files, PushJob.Option.UNCHECKED, PushJob.Option.HOLD);
     }
 
     /** Call it once the backup is served, as that version. */

@@ -58,17 +58,17 @@ final class Compaction {
     private final Source topic;
     private final Supplier<Dataset> dataset;
     private final LongSupplier clock;
-    private final Doubts doubts;
+    private final Incidents incidents;
     private final boolean updates;
     private final long unstreamedUntilMs;
     private final Set<Check> warned = EnumSet.noneOf(Check.class);
     private Feed feed = Feed.getDefaultInstance();
 
-    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Doubts doubts) {
+    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Incidents incidents) {
         this.topic = topic;
         this.dataset = dataset;
         this.clock = clock;
-        this.doubts = doubts;
+        this.incidents = incidents;
         updates = rules.mode() == WriteRules.Mode.MERGE;
         unstreamedUntilMs = dataset.get().getStreamed() ? 0 : clock.getAsLong();
     }
@@ -141,7 +141,7 @@ final class Compaction {
         boolean matters = (needsAll && !warned.contains(Check.COMPACTED_UPDATES))
                 || (tooOld
                         && !(warned.contains(Check.MISSED_DELETES)
-                                && doubts.covers(Check.MISSED_DELETES, source.partition(), hole.offset())));
+                                && incidents.covers(Check.MISSED_DELETES, source.partition(), hole.offset())));
         if (!matters || topic.hasAll(source, hole.offset(), hole.end())) {
             return;
         }
@@ -151,7 +151,7 @@ final class Compaction {
             doubt(
                     Check.COMPACTED_UPDATES,
                     Optional.of(Check.COMPACTED_UPDATES)
-                            .filter(check -> !doubts.confirmed().has(check))
+                            .filter(check -> !incidents.confirmed().has(check))
                             .map(Check::flag),
                     "Updates may have been missed: " + gone,
                     (updates
@@ -165,7 +165,7 @@ final class Compaction {
         if (tooOld) {
             doubt(
                     Check.MISSED_DELETES,
-                    doubts.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),
+                    incidents.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),
                     "Deletes may have been missed: %s, %s. %s tombstones for %,d ms (delete.retention.ms)"
                             .formatted(
                                     gone,
@@ -176,7 +176,7 @@ final class Compaction {
                                             ? "The feed may not describe the topic's configs, and assumes that it keeps"
                                             : "The topic has kept",
                                     wasTooOld ? past.getShortestMs() : keeps.tombstonesMs()),
-                    "Push a new batch, which drops the deleted keys, and then run once with ");
+                    "Push a new batch, which drops the deleted keys, and then add ");
         }
     }
 

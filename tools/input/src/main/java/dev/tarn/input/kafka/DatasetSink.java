@@ -44,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a {@link TopicFeed} does to a real dataset. */
-final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, Doubts.Store, AutoCloseable {
+final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
 
@@ -61,7 +61,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private final Resender resender;
     private final FlagCheck flag;
     private final FeedIdentity identity;
-    private final Doubts doubts;
+    private final Incidents incidents;
     private FeedEpoch epoch;
     private Sendable sendable;
     private boolean flagRecorded;
@@ -81,32 +81,25 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         flag = new FlagCheck(dataset, options.rules(), options.confirmed().has(Check.DELETE_FLAG) || flagRecorded);
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
-        doubts = new Doubts(options.confirmed(), this);
-        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), doubts);
-        screen = new Screen(options, dataset, this, topic, doubts);
+        incidents = new Incidents(options.confirmed(), this::era, topic::ends);
+        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), incidents);
+        screen = new Screen(options, dataset, this, topic, incidents);
         strangerRecorded = epoch.feed().getForeignKeys();
         if (strangerRecorded) {
             screen.keys().recallStranger();
         }
     }
 
-    Doubts doubts() {
-        return doubts;
+    Incidents incidents() {
+        return incidents;
     }
 
-    @Override
-    public Feed feed() {
+    Feed feed() {
         return FeedRules.at(dataset(), epoch.index());
     }
 
-    @Override
-    public List<Long> era() {
-        return List.of(dataset.getId(), epoch.epoch(), epoch.generation());
-    }
-
-    @Override
-    public List<Long> ends() {
-        return topic.ends();
+    private List<?> era() {
+        return List.of(topic.id(), dataset.getId(), epoch.epoch(), epoch.generation());
     }
 
     @Override
@@ -263,13 +256,8 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
         time.waitUntil(batch.untilMs() + BROKER_CLOCK_SLACK_MS);
-        return Resender.patiently(() -> CountedWrites.find(
-                client,
-                dataset(),
-                changes,
-                batch.fromMs(),
-                batch.untilMs(),
-                options.confirmed().has(Check.UNFINISHED_BATCH)));
+        return Resender.patiently(() ->
+                CountedWrites.find(client, dataset(), changes, batch.fromMs(), batch.untilMs(), options.confirmed()));
     }
 
     /** Begins an epoch at these offsets, unless one has begun there. */
@@ -355,8 +343,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     /** It does nothing once the feed has gone on without this process, which then starts over. */
-    @Override
-    public Feed change(Consumer<Feed.Builder> change) {
+    private Feed change(Consumer<Feed.Builder> change) {
         return Resender.patiently(() -> epoch.change(client.admin(), dataset, change));
     }
 

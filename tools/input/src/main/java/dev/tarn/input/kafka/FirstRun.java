@@ -37,7 +37,7 @@ final class FirstRun {
     private final SourceTopic topic;
     private final Consumer<byte[], byte[]> consumer;
     private final Map<TopicPartition, Long> ends;
-    private final Doubts doubts;
+    private final Incidents incidents;
     /** Whether a push may still bring the topic's messages without saying its time. */
     private boolean watching;
 
@@ -48,8 +48,8 @@ final class FirstRun {
             SourceTopic topic,
             Consumer<byte[], byte[]> consumer,
             Map<TopicPartition, Long> ends,
-            Doubts doubts) {
-        this.doubts = doubts;
+            Incidents incidents) {
+        this.incidents = incidents;
         this.admin = admin;
         this.dataset = dataset;
         this.options = options;
@@ -180,12 +180,12 @@ final class FirstRun {
     }
 
     private void stop(Push restored, String doubt) {
-        doubts.stopAt(Check.RESTORED_MESSAGES, restored.getId()).ifPresent(option -> {
+        incidents.stopAt(Check.RESTORED_MESSAGES, restored.getId()).ifPresent(option -> {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     doubt
                             + ". Their additions and appends would count twice if it has them. With Kafka's tools, set the group's offsets to the first messages"
-                            + " that it lacks. If they are there already, run once with " + option);
+                            + " that it lacks. If they are there already, add " + option);
         });
     }
 

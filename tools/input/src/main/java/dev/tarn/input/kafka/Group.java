@@ -46,7 +46,7 @@ final class Group {
      * @param mayCommit see {@link FirstRun#admits}
      * @param confirmed whether to go on from the offsets of an earlier dataset of this name
      */
-    record Checks(IntSupplier partitions, Predicate<Boolean> mayCommit, boolean confirmed, Restore restore) {}
+    record Checks(IntSupplier partitions, Predicate<Boolean> mayCommit, Incidents incidents, Restore restore) {}
 
     private final Consumer<byte[], byte[]> consumer;
     private final String topic;
@@ -242,12 +242,15 @@ final class Group {
                     + Instant.ofEpochMilli(restored.getBeforeMs()) + ". This one is sure to have only what was saved"
                     + " before, and could lack messages. With Kafka's tools, set the group's offsets to the first messages that"
                     + " the rows lack, or to where they are if none came";
-        } else if (!checks.confirmed) {
-            cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
-                    + " group has saved. To go on from there, run once with " + Check.EARLIER_DATASET.flag()
-                    + ". Otherwise set its offsets with Kafka's tools";
         } else {
-            return new Note(null, note.caughtUpMs(), null, null);
+            Optional<String> option =
+                    checks.incidents.stopAt(Check.EARLIER_DATASET, origin.ends().datasetId());
+            if (option.isEmpty()) {
+                return new Note(null, note.caughtUpMs(), null, null);
+            }
+            cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
+                    + " group has saved. Set its offsets with Kafka's tools, or to go on from there, add "
+                    + option.get();
         }
         throw new TarnException(ErrorCode.CONFLICT, "The group's offset of " + source + " belongs to " + cause);
     }

@@ -36,7 +36,7 @@ final class Growth {
     }
 
     private final String topic;
-    private final Doubts doubts;
+    private final Incidents incidents;
     /** The switches that the group has yet to reach, each with an offset for every partition that the topic then had. */
     private final Queue<List<Long>> switches;
     /** In each slot the lowest hash of a key, so that the same keys stay however many there are. It also shows moves that have done no harm yet. */
@@ -59,9 +59,9 @@ final class Growth {
     /** How far the group may have written when this member got its partitions. */
     private final Map<TopicPartition, Long> written = new HashMap<>();
 
-    Growth(String topic, List<Ingest.Switch> grownAt, Doubts doubts) {
+    Growth(String topic, List<Ingest.Switch> grownAt, Incidents incidents) {
         this.topic = topic;
-        this.doubts = doubts;
+        this.incidents = incidents;
         switches = new ArrayDeque<>(grownAt.stream().map(Ingest.Switch::offsets).toList());
         told = switches.stream().mapToInt(List::size).max().orElse(0);
     }
@@ -162,7 +162,7 @@ final class Growth {
                             + " To go on, add " + OFFSETS);
         }
         if (written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
-            doubts.stopAt(Check.PASSED_GROWTH, switches.element()).ifPresent(option -> {
+            incidents.stopAt(Check.PASSED_GROWTH, switches.element()).ifPresent(option -> {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "The group has already written messages from after the offsets of --grown-at, and earlier ones"
@@ -178,7 +178,7 @@ final class Growth {
      * if any of its messages needs order, whichever is read first.
      */
     void requireOnePartition(Backlog.Keyed keyed, Backlog.Reader reader) {
-        if (doubts.confirmed().has(Check.MOVED_KEYS)) {
+        if (incidents.confirmed().has(Check.MOVED_KEYS)) {
             return;
         }
         int partition = keyed.message().partition();

@@ -5,7 +5,6 @@ import static dev.tarn.client.TarnClient.await;
 import com.google.common.base.Throwables;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -112,7 +111,7 @@ public final class Ingest {
                     if (!Replays.hasBegun(sink.epoch().feed(), replayFrom)) {
                         requireWithin(
                                 replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
-                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, sink.feed(), sink.doubts());
+                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, sink.feed(), sink.incidents());
                     }
                     sink.replayFrom(replayFrom);
                 }
@@ -138,12 +137,12 @@ public final class Ingest {
         long endsMs = sink.nowMs();
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
         sink.noteCompaction(ends);
-        FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends, sink.doubts());
+        FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends, sink.incidents());
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
         if (!rounds.needsNoOffsets() && first.startsOver()) {
             rounds.startOver();
         }
-        Growth growth = new Growth(options.topic, options.grownAt, sink.doubts());
+        Growth growth = new Growth(options.topic, options.grownAt, sink.incidents());
         growth.requireWithin(ends);
         TopicFeed feed = newFeed(topic, consumer, sink, first, growth, rounds);
         try {
@@ -205,11 +204,8 @@ public final class Ingest {
             Growth growth,
             Rounds rounds) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
-        Group.Checks checks = new Group.Checks(
-                topic::currentPartitions,
-                first::admits,
-                options.confirmed.has(Check.EARLIER_DATASET),
-                Restore.of(dataset));
+        Group.Checks checks =
+                new Group.Checks(topic::currentPartitions, first::admits, sink.incidents(), Restore.of(dataset));
         return new TopicFeed(
                 consumer,
                 new Group(consumer, options.topic, ends, growth, rounds, checks),

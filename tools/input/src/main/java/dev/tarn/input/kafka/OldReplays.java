@@ -16,17 +16,17 @@ import java.util.stream.IntStream;
 /** The replays of a dataset whose backup this one was loaded from. Their offsets may have stayed in a service's command line. */
 record OldReplays(Dataset dataset, SourceTopic topic) {
     /** Ask before a replay begins. */
-    void requireNone(List<Long> offsets, Feed feed, Doubts doubts) {
+    void requireNone(List<Long> offsets, Feed feed, Incidents incidents) {
         boolean isKnown = isInBackup(offsets);
         if (isKnown || mayBeFromAfterBackup(offsets, feed)) {
-            doubts.stopAt(Check.EARLIER_DATASET, offsets).ifPresent(option -> {
+            incidents.stopAt(Check.EARLIER_DATASET, offsets).ifPresent(option -> {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "A replay from the offsets of --replay-from " + (isKnown ? "has" : "may have")
                                 + " begun before, in the dataset that "
                                 + dataset.getSpec().getName()
                                 + " was restored from. Here it could skip messages or count them twice. Leave the option out, or give it the first"
-                                + " messages that the rows lack. If these are the ones, run once with " + option);
+                                + " messages that the rows lack. If these are the ones, add " + option);
             });
         }
     }

@@ -64,7 +64,7 @@ final class Screen {
 
     private final Ingest.Options options;
     private final Schemas schemas;
-    private final Doubts doubts;
+    private final Incidents incidents;
     private final String orderBy;
     private final MessageDecoder decoder;
     private final BadRuns badRuns;
@@ -82,8 +82,8 @@ final class Screen {
             Dataset dataset,
             Schemas schemas,
             MessageDecoder.Neighbours neighbours,
-            Doubts doubts) {
-        this.doubts = doubts;
+            Incidents incidents) {
+        this.incidents = incidents;
         this.options = options;
         this.schemas = schemas;
         orderBy = dataset.getSpec().getOrderBy();
@@ -249,7 +249,7 @@ final class Screen {
 
     /** For an incident, whose confirmation says nothing of later messages. */
     private void stopOnce(Check check, ConsumerRecord<byte[], byte[]> message, String doubt) {
-        doubts.stopAt(check, message.partition(), message.offset()).ifPresent(option -> {
+        incidents.stopAt(check, message.partition(), message.offset()).ifPresent(option -> {
             throw refusal(message, new OptionNeeded(doubt), option);
         });
     }
@@ -352,7 +352,7 @@ final class Screen {
             stopOnce(
                     Check.UNREADABLE_AVRO,
                     message,
-                    failure.getMessage() + ". If the message is damaged, run once with --skip-bad ");
+                    failure.getMessage() + ". If the message is damaged, add --skip-bad ");
         }
         run.ifPresent(start -> stopOnce(
                 Check.BAD_RUN,
@@ -361,7 +361,7 @@ final class Screen {
                         + start
                         + " on, so their producer may have changed. Correct the options or the schema"
                         + (start < message.offset() ? ", and move the group back to those that were skipped" : "")
-                        + ". To drop all such runs that the topic has now, run once with --skip-bad "));
+                        + ". To drop all such runs that the topic has now, add --skip-bad "));
     }
 
     private static String show(KnownFields known) {

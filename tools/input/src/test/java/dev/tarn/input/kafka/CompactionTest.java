@@ -36,7 +36,7 @@ class CompactionTest implements Compaction.Source {
             Dataset.newBuilder().addVersions(Version.getDefaultInstance()).setStreamed(true);
     private Compaction.Keeps keeps = new Compaction.Keeps(true, 1_000, false);
     private final Feed.Builder feed = Feed.newBuilder();
-    private final FeedInMemory doubts = new FeedInMemory();
+    private long era;
     private long end;
     private boolean onlyMarkers;
     private WriteRules rules = WriteRules.WHOLE_ROWS;
@@ -59,11 +59,13 @@ class CompactionTest implements Compaction.Source {
     void aFeedThatWasCaughtUpLatelyGoesOnHoweverOldItsLastMessageIs() {
         lastMessageMs = 1;
         assertHole(start(true, RECENT)).doesNotThrowAnyException();
-        assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
-        confirmed = Confirmed.of(Check.MISSED_DELETES);
+        confirmed = IncidentsTest.advisedBy(assertHole(start(true, OLD))
+                .hasMessageContaining("Deletes may have been missed")
+                .actual()
+                .getMessage());
         assertHole(start(true, OLD)).doesNotThrowAnyException();
-        doubts.era++;
-        assertHole(start(true, OLD)).hasMessageContainingAll("Deletes may have been missed", "Take it out");
+        era++;
+        assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
     }
 
     @Test
@@ -142,7 +144,12 @@ class CompactionTest implements Compaction.Source {
     }
 
     private AbstractThrowableAssert<?, ?> assertHole(Group.Start start) {
-        Compaction compaction = new Compaction(this, dataset::build, () -> NOW, rules, new Doubts(confirmed, doubts));
+        Compaction compaction = new Compaction(
+                this,
+                dataset::build,
+                () -> NOW,
+                rules,
+                new Incidents(confirmed, () -> List.of(era), () -> List.of(12L)));
         compaction.note(feed, Map.of(new TopicPartition("t", 0), end));
         compaction.recall(feed.build());
         PartitionProgress progress = new PartitionProgress(start, compaction.coveredUntilMs(start.committed()));

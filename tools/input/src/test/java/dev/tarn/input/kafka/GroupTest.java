@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.Restore;
 import java.util.List;
 import java.util.Map;
@@ -70,12 +72,13 @@ class GroupTest {
             consumer.assign(List.of(SOURCE));
             consumer.updateEndOffsets(Map.of(SOURCE, 1_000L));
             consumer.commitSync(Map.of(SOURCE, new OffsetAndMetadata(offset, note)));
-            Group.Checks checks = new Group.Checks(() -> 1, _ -> true, true, restore);
+            Group.Checks checks = new Group.Checks(
+                    () -> 1, _ -> true, IncidentsTest.of(Confirmed.of(Check.EARLIER_DATASET)), restore);
             return new Group(
                             consumer,
                             "t",
                             new Note.Ends("d", 2, "id"),
-                            new Growth("t", List.of(), FeedInMemory.unconfirmed()),
+                            new Growth("t", List.of(), IncidentsTest.of(Confirmed.NONE)),
                             new Rounds(new TopicFeedTest.World(0, true, true), false),
                             checks)
                     .starts(Set.of(SOURCE))

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.FlagCheck;
@@ -34,7 +35,7 @@ class MisreadMessagesTest implements Screen.Schemas {
 
     private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
     private Dataset dataset = dataset("", ID + N);
-    private final FeedInMemory doubts = new FeedInMemory();
+
     private Mode mode = Mode.REPLACE;
     private List<Schema> avro = List.of();
     private KeyFormat keys;
@@ -58,7 +59,7 @@ class MisreadMessagesTest implements Screen.Schemas {
         avro = List.of(record(ID + N));
         send(null, "\2a\1\2\4");
         assertThatThrownBy(this::feed).hasMessageContainingAll("another --avro", "--confirm=unreadable-avro");
-        assertThat(feed("unreadable-avro")).isEmpty();
+        assertThat(feed(Confirmed.of(Check.UNREADABLE_AVRO))).isEmpty();
         avro = List.of(record(ID + N), record(ID + "{'name':'age','type':'int'}," + N));
         assertThat(feed()).containsExactly("a");
     }
@@ -88,14 +89,13 @@ class MisreadMessagesTest implements Screen.Schemas {
 
     @Test
     void aConfirmationCoversNoLaterRunOfBadMessages() {
+        Confirmed kept = Confirmed.NONE;
         for (int incident = 0; incident < 2; incident++) {
             for (int i = 0; i < 50; i++) {
                 send("a", i < 25 ? "junk" : "{'n':1}");
             }
-            assertThatThrownBy(() -> feed("bad-run"))
-                    .hasMessageContainingAll("offset " + 50 * incident + ":", "Take it out");
-            assertThatThrownBy(this::feed).hasMessageEndingWith("--confirm=bad-run");
-            assertThat(feed("bad-run")).hasSize(25 * (incident + 1));
+            kept = kept.and(adviceAt(50 * incident, kept));
+            assertThat(feed(kept)).hasSize(25 * (incident + 1));
         }
     }
 
@@ -110,8 +110,7 @@ class MisreadMessagesTest implements Screen.Schemas {
             send("a", "{'n':[1]}");
             send("c", null);
         }
-        assertThatThrownBy(this::feed).hasMessageContainingAll("offset 20:", "--confirm=bad-run");
-        assertThat(feed("bad-run")).hasSize(21);
+        assertThat(feed(adviceAt(20, Confirmed.NONE))).hasSize(21);
     }
 
     @ParameterizedTest
@@ -235,29 +234,32 @@ class MisreadMessagesTest implements Screen.Schemas {
     }
 
     private List<String> feed() {
-        return feed("false");
+        return feed(Confirmed.NONE);
+    }
+
+    private List<String> feed(String confirmed) {
+        return feed(Confirmed.parse(confirmed));
+    }
+
+    private Confirmed adviceAt(long offset, Confirmed given) {
+        return IncidentsTest.advisedBy(assertThatThrownBy(() -> feed(given))
+                .hasMessageContainingAll("offset " + offset + ":", "--confirm=bad-run@")
+                .actual()
+                .getMessage());
     }
 
     /** The keys that a new run writes. */
-    private List<String> feed(String confirmed) {
+    private List<String> feed(Confirmed confirmed) {
         WriteRules rules = new WriteRules(mode, List.of(), List.of(), 0, null, null, null);
         Ingest.Options options = new Ingest.Options(
-                "t",
-                Map.of(),
-                avro,
-                null,
-                keys,
-                rules,
-                List.of(),
-                null,
-                true,
-                true,
-                false,
-                false,
-                Confirmed.parse(confirmed));
-        doubts.ends = List.of((long) topic.size());
+                "t", Map.of(), avro, null, keys, rules, List.of(), null, true, true, false, false, confirmed);
+
         Screen screen = new Screen(
-                options, dataset, this, (_, action) -> topic.forEach(action), new Doubts(options.confirmed(), doubts));
+                options,
+                dataset,
+                this,
+                (_, action) -> topic.forEach(action),
+                new Incidents(options.confirmed(), List::of, () -> List.of((long) topic.size())));
         return topic.stream()
                 .flatMap(message -> screen.decode(message).stream())
                 .map(change -> new String(change.key(), UTF_8))

@@ -287,7 +287,7 @@ class RegistryTest implements Screen.Schemas {
                 false,
                 Confirmed.NONE);
         return new Screen(
-                options, dataset, this, (_, action) -> neighbours.forEach(action), FeedInMemory.unconfirmed());
+                options, dataset, this, (_, action) -> neighbours.forEach(action), IncidentsTest.of(Confirmed.NONE));
     }
 
     @Override

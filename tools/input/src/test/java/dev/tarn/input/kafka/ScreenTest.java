@@ -46,7 +46,7 @@ class ScreenTest implements Screen.Schemas {
             false,
             Confirmed.NONE);
 
-    private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {}, FeedInMemory.unconfirmed());
+    private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE));
     private int catchUps;
 
     @Test
@@ -263,8 +263,8 @@ class ScreenTest implements Screen.Schemas {
         var merging = new Ingest.Options(
                 "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
-        assertThatThrownBy(() ->
-                        new Screen(merging, ordered, this, (_, _) -> {}, FeedInMemory.unconfirmed()).decode(tombstone))
+        assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE))
+                        .decode(tombstone))
                 .hasMessageContaining("merged after it");
     }
 
@@ -351,7 +351,7 @@ class ScreenTest implements Screen.Schemas {
                     }
                 },
                 (_, _) -> {},
-                FeedInMemory.unconfirmed());
+                IncidentsTest.of(Confirmed.NONE));
     }
 
     @Override

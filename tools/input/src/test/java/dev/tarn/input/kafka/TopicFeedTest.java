@@ -582,7 +582,7 @@ class TopicFeedTest {
         int stepsBack;
         WriteRules rules = WriteRules.WHOLE_ROWS;
         boolean ordered;
-        final FeedInMemory doubts = new FeedInMemory();
+
         boolean confirmed;
         int partitions = PARTITIONS.size();
         List<Ingest.Switch> grownAt = List.of();
@@ -616,8 +616,7 @@ class TopicFeedTest {
             growth = new Growth(
                     "t",
                     grownAt,
-                    new Doubts(
-                            confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE, doubts));
+                    IncidentsTest.of(confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE));
             growth.requireWithin(ENDS);
             Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
             return new Group(
@@ -626,7 +625,7 @@ class TopicFeedTest {
                     new Note.Ends("d", 1, "id"),
                     growth,
                     new Rounds(this, false),
-                    new Group.Checks(() -> partitions, _ -> true, false, none));
+                    new Group.Checks(() -> partitions, _ -> true, IncidentsTest.of(Confirmed.NONE), none));
         }
 
         /** Each poll makes a batch. */
