@@ -28,7 +28,7 @@ class Writer {
             System.out.println("resolver " + (hasResolver(clients, "admin", "client")
                     && hasResolver(clients, "sampler", "delegate.client.client")));
             await(tarn.admin().createDataset(DatasetSpec.newBuilder().setName("blobs").setPartitions(1).build(), null));
-            PushJob job = await(PushJob.begin(tarn, "blobs", AsOf.NOW, 0));
+            PushJob job = await(PushJob.begin(tarn, "blobs", AsOf.DEFAULT, 0));
             var task = job.newTask(1 << 20);
             task.put(new byte[] {1}, new byte[10]);
             task.put(new byte[] {2}, new byte[10]);

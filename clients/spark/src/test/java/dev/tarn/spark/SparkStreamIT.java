@@ -412,7 +412,7 @@ class SparkStreamIT {
         cluster.runWithInput("id,views\n0,1\n1,1\n", "write", name, "-", "--replace");
         String export = dir.resolve("export.jsonl").toString();
         cluster.tarn("export", name, export);
-        cluster.tarn("push", name, export, "--as-of", "now");
+        cluster.tarn("push", name, export, "--as-of", cluster.cut(name));
         arrive(2);
 
         assertThatThrownBy(() -> run(adding(events().withColumn("time", expr("timestamp_seconds(1600000000)")))

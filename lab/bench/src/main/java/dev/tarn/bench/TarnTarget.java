@@ -2,6 +2,7 @@ package dev.tarn.bench;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
@@ -117,8 +118,13 @@ public final class TarnTarget implements Target, AutoCloseable {
         return writePush(corpus.keys(), corpus::keyOf, number -> corpus.value(number, tag), false);
     }
 
+    /** The push replaces all earlier writes. */
+    private PushJob beginPush() {
+        return await(PushJob.begin(client, name, AsOf.cut(await(Cut.take(client, name, Duration.ZERO))), 0));
+    }
+
     private Written writePush(int keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values, boolean compress) {
-        PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
+        PushJob job = beginPush();
         if (compress) {
             Sample sample = new Sample();
             var _ = LongStream.range(0, keys).allMatch(number -> sample.add(values.apply(number)));
@@ -137,7 +143,7 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** As the Spark connector does it, which gives each task the keys of at most 32 partitions. */
     public Written writeShuffledPush(Corpus corpus, long tag) {
-        PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
+        PushJob job = beginPush();
         int partitions = job.target().partitions();
         int tasks = Math.max(PUSH_TASKS, Math.ceilDiv(partitions, 32));
         Map<Integer, List<Long>> byTask = LongStream.range(0, corpus.keys())

@@ -489,10 +489,9 @@ final class DatasetCheck {
 
     private void cut(JsonNode push, JsonNode seen) {
         String how = push.get("how").asText();
-        boolean timed = how.equals("time") || how.equals("age");
+        boolean timed = how.equals("time");
         long[] cut = seen.get("cut").valueStream().mapToLong(JsonNode::asLong).toArray();
-        long eventsFrom = seen.get("eventsFrom").asLong(),
-                before = push.get("before").asLong() - (timed ? 1_500_000 : 0),
+        long before = push.get("before").asLong() - (timed ? 1_500_000 : 0),
                 after = push.get("after").asLong();
         bases.put(
                 push.get("push").asLong(),
@@ -500,7 +499,7 @@ final class DatasetCheck {
                         push.get("tag").asLong(),
                         push.get("wallMs").asLong(),
                         cut,
-                        how.equals("age") ? eventsFrom : push.get("timeMs").asLong()));
+                        push.get("timeMs").asLong()));
         check.evidence[27]++;
         for (List<Model.Entry> entries : byPartition) {
             int count = Model.count(entries, entry -> entry.offset < cut[entry.partition]);

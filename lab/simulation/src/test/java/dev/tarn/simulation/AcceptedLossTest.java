@@ -56,7 +56,7 @@ class AcceptedLossTest {
     void aLossThatPassesTheTrimHidesNoLaterWriteAndIsNoFault() {
         Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
             long kept = writeWhatWillBeLost(quiet);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.lose(quiet.stream(), kept);
             accept(quiet);
             assertThat(quiet.dataset().getTrim(0)).isGreaterThan(quiet.logEnd());
@@ -75,7 +75,7 @@ class AcceptedLossTest {
     void aLossThatPassesACutHidesNoLaterWrite() {
         Quiet.play(quiet -> {
             long kept = writeWhatWillBeLost(quiet);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             loseAndAccept(quiet, kept);
             quiet.put(1, 11);
             quiet.runFor(2_000);
@@ -88,7 +88,7 @@ class AcceptedLossTest {
     void aWriteThatGetsBelowACutBeforeTheHaltIsNotCalledSaved() {
         Quiet.play(quiet -> {
             long kept = writeWhatWillBeLost(quiet);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.lose(quiet.stream(), kept);
             assertThat(quiet.tryPut(1, 11, null).outcome()).isEqualTo(WriteResult.Outcome.UNKNOWN);
         });
@@ -100,13 +100,13 @@ class AcceptedLossTest {
             long kept = writeWhatWillBeLost(quiet);
             var erasures = quiet.admin().erasures(Rows.DATASET);
             quiet.await(erasures.erase(List.of(1L), new Session()));
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.await(
                     quiet.world.log.memory().delete(Topic.ledger(quiet.dataset().getId())));
             loseAndAccept(quiet, kept);
 
             quiet.await(erasures.erase(List.of(1L), new Session()));
-            quiet.push(AsOf.NOW, 2_000);
+            quiet.push(quiet.cut(), 2_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
             assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(2_000);
         });
@@ -118,7 +118,7 @@ class AcceptedLossTest {
             quiet.put(2, 20);
             quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(1L), new Session()));
             quiet.runFor(12_000);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.runFor(90_000);
             long trim = quiet.dataset().getTrim(0);
             assertThat(trim).isPositive();
@@ -144,7 +144,7 @@ class AcceptedLossTest {
                     .requireSaved();
             long kept = writeWhatWillBeLost(quiet);
             write.run();
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             loseAndAccept(quiet, kept);
 
             write.run();
@@ -160,7 +160,7 @@ class AcceptedLossTest {
     void aPushWhoseTopicWasLostOutlastsALaterLossOfAllServers() {
         Quiet.play(quiet -> {
             long kept = writeWhatWillBeLost(quiet);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             Dataset dataset = quiet.dataset();
             quiet.lose(
                     Topic.batch(dataset.getId(), States.currentVersion(dataset).getPushId()), 0);

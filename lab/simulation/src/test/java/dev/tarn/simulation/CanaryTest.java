@@ -7,12 +7,12 @@ import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,7 +140,7 @@ class CanaryTest {
 
     private static long hold(World world, SimClient client) {
         long startMs = world.scheduler.nowMs();
-        PushJob job = await(world, PushJob.begin(client.tarn(), Rows.DATASET, AsOf.NOW, 0));
+        PushJob job = await(world, FreshCut.begin(client.tarn(), Rows.DATASET));
         long pushId = job.target().pushId();
         world.history.add(new Event.PushBegun(pushId, Rows.KEYS, startMs, world.scheduler.nowMs()));
         byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(-pushId));

@@ -20,6 +20,7 @@ import dev.tarn.push.Sample;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ class CheckpointsTest {
     @ValueSource(booleans = {false, true})
     void aSessionThatReadsACheckpointKeepsAwayFromReplicasThatLackItsWrites(boolean deleted) {
         Quiet.play(spec(), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             Session writer = new Session();
             RecordWrite write = deleted ? RecordWrite.delete(2) : RecordWrite.put(2, Rows.fields(77));
             quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(write), writer))
@@ -56,13 +57,13 @@ class CheckpointsTest {
     @ValueSource(booleans = {false, true})
     void patchesThatNeverPauseAreMerged(boolean streamed) {
         Quiet.play(spec(), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             if (streamed) {
                 quiet.put(0, 77);
             }
-            PushJob running = patch(quiet, AsOf.NOW, 1);
+            PushJob running = patch(quiet, quiet.cut(), 1);
             for (int key = 2; key <= 60; key++) {
-                PushJob next = patch(quiet, AsOf.NOW, key);
+                PushJob next = patch(quiet, quiet.cut(), key);
                 release(quiet, running);
                 running = next;
             }
@@ -79,7 +80,7 @@ class CheckpointsTest {
     @Test
     void aCheckpointThatReadsOtherwiseIsRefusedAndTrimsNothing() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(0, 77);
             quiet.runFor(5_000);
             long trim = quiet.dataset().getTrim(0);
@@ -112,9 +113,9 @@ class CheckpointsTest {
     @Test
     void aCheckpointByAServerThatHasNotHeardOfAPatchStaysBehindItsTime() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(0, 77);
-            long held = patch(quiet, AsOf.NOW, 1).target().pushId();
+            long held = patch(quiet, quiet.cut(), 1).target().pushId();
             quiet.runFor(5_000);
             BeginPush checkpoint = BeginPush.newBuilder()
                     .setPushId(quiet.admin().newId())
@@ -137,7 +138,7 @@ class CheckpointsTest {
             release(quiet, patch(quiet, AsOf.time(start.plusMillis(3_000)), 1));
             release(quiet, patch(quiet, AsOf.time(start.plusMillis(4_000)), 2));
             quiet.runFor(30_000);
-            release(quiet, patch(quiet, AsOf.NOW, 3));
+            release(quiet, patch(quiet, quiet.cut(), 3));
             quiet.runFor(30_000);
             assertThat(current(quiet).getPatchesCount()).isOne();
 
@@ -162,7 +163,7 @@ class CheckpointsTest {
             byte[] key = {1};
             quiet.await(quiet.admin()
                     .createDataset(spec().setName("bytes").setPartitions(1).build(), null));
-            PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), "bytes", AsOf.NOW, 0));
+            PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), "bytes"));
             quiet.await(job.compress(new Sample()));
             TaskWriter task = job.newTask(1 << 20);
             task.put(key, new byte[1_000]);
@@ -180,9 +181,9 @@ class CheckpointsTest {
     @Test
     void theStreamIsTrimmedThoughKeptVersionsHaveDifferentPatches() {
         Quiet.play(spec(), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             for (int key = 1; key <= 3; key++) {
-                release(quiet, patch(quiet, AsOf.NOW, key));
+                release(quiet, patch(quiet, quiet.cut(), key));
             }
             quiet.put(0, 77);
             long written = quiet.logEnd();

@@ -8,10 +8,10 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.DigestResult;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.verify.traffic.FreshCut;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,7 @@ class DigestTest {
     }
 
     private static DigestResult pushAndDigest(Quiet quiet, String word, boolean compressed) {
-        PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), "texts", AsOf.NOW, 0));
+        PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), "texts"));
         if (compressed) {
             quiet.await(job.compress(new Sample()));
         }

@@ -7,7 +7,6 @@ import dev.tarn.embedded.ChangeListener;
 import dev.tarn.embedded.Row;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
-import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
@@ -27,7 +26,7 @@ class EmbeddedAnswersTest {
     @Test
     void itHoldsItsKeysThroughoutAGrowth() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             SimApplication application = ready(quiet);
             var _ = quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1));
             for (int step = 0; step < 1_000; step++) {
@@ -41,7 +40,7 @@ class EmbeddedAnswersTest {
     @Test
     void aListenerThatBlocksThroughAGrowthIsToldOnlyWholeRows() {
         Quiet.play(Shape.of(3, 2), DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             Queue<Runnable> calls = new ArrayDeque<>();
             SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0, 1));
             application.listenerThread = calls::add;

@@ -6,7 +6,6 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +46,7 @@ class EmbeddedScanTest {
         Quiet.play(quiet -> {
             SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
             if (pushed) {
-                quiet.push(AsOf.NOW, 1_000);
+                quiet.push(quiet.cut(), 1_000);
             } else {
                 Arrays.stream(application.keys).forEach(key -> quiet.put(key, 1));
             }

@@ -15,10 +15,10 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -114,7 +114,7 @@ class EmptyRewritesTest {
                 .setRetireMs(2_000)
                 .build();
         quiet.await(quiet.admin().createDataset(spec, null));
-        PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), NAME, AsOf.NOW, 0));
+        PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), NAME));
         quiet.await(job.compress(new Sample()));
         TaskWriter task = job.newTask(1 << 20);
         task.put(new byte[] {1}, VALUE);

@@ -22,6 +22,7 @@ import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushTarget;
 import dev.tarn.push.TaskResult;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ class ErasuresTest {
     void anErasureThatOnlyReplicasKnowOutlivesAnAcceptedLoss() {
         for (boolean wholeLedger : List.of(false, true)) {
             Quiet.play(quiet -> {
-                quiet.push(AsOf.NOW, 1_000);
+                quiet.push(quiet.cut(), 1_000);
                 quiet.put(2, 20);
                 long kept = quiet.logEnd();
                 erase(quiet, 1);
@@ -59,7 +60,7 @@ class ErasuresTest {
     @Test
     void aPatchGivesUpAKeyOnlyAfterTheLayersBeneathIt() {
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             long number = erase(quiet, 1);
             assertThat(patchedKeys(quiet)).isEqualTo(Rows.KEYS);
             quiet.runFor(WITHIN_MS);
@@ -104,7 +105,7 @@ class ErasuresTest {
     @Test
     void aPatchOmitsAPurgedKeyAfterTheFirstStreamedWrite() {
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             long number = erase(quiet, 1);
             quiet.runFor(WITHIN_MS);
             assertThat(waitingFor(quiet, number)).isEmpty();
@@ -137,7 +138,7 @@ class ErasuresTest {
                                     .setName("source")
                                     .build(),
                             Rows.schema(0)));
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             var theirs = quiet.admin().erasures("source");
             quiet.await(theirs.erase(List.of(1L), new Session()));
             Faults faults = new Faults(quiet.world);
@@ -157,11 +158,11 @@ class ErasuresTest {
     @Test
     void manyKeptPushesDontHoldTheStreamPastAPurge() {
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS).setKeep(32), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.put(1, 10);
             long number = erase(quiet, 1);
             for (int night = 1; night <= 9; night++) {
-                quiet.push(AsOf.NOW, 1_000 + night);
+                quiet.push(quiet.cut(), 1_000 + night);
                 quiet.runFor(12_000);
             }
             assertThat(waitingFor(quiet, number)).doesNotContain("a trim");
@@ -171,8 +172,8 @@ class ErasuresTest {
     @Test
     void theControlStateQuotesNoRowOfAFailedPush() {
         Quiet.play(quiet -> {
-            quiet.await(quiet.begin(AsOf.NOW).abort("Elm Street is not a long"));
-            PushJob twice = quiet.begin(AsOf.NOW);
+            quiet.await(quiet.begin(quiet.cut()).abort("Elm Street is not a long"));
+            PushJob twice = quiet.begin(quiet.cut());
             List<TaskResult> tasks = Stream.of(1, 2)
                     .flatMap(stamp -> quiet.write(twice, stamp).tasks().stream())
                     .toList();
@@ -195,10 +196,10 @@ class ErasuresTest {
         Quiet.play(quiet -> {
             long ledger = eraseAndRemake(quiet);
             assertThat(quiet.tryPut(1, 10, null).failure()).hasMessageContaining("--take-over");
-            assertThatThrownBy(() -> quiet.push(AsOf.NOW, 1_000)).hasStackTraceContaining("--take-over");
+            assertThatThrownBy(() -> quiet.push(quiet.cut(), 1_000)).hasStackTraceContaining("--take-over");
             assertThat(quiet.await(quiet.admin().erasures(Rows.DATASET).takeOver(ledger)))
                     .isEqualTo(1);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
             quiet.put(2, 20);
         });
@@ -219,7 +220,7 @@ class ErasuresTest {
     void aPushThatHasBegunToEraseCannotBeAborted() {
         Quiet.play(quiet -> {
             long ledger = eraseAndRemake(quiet);
-            Quiet.Written push = quiet.write(AsOf.NOW, 1_000);
+            Quiet.Written push = quiet.write(quiet.cut(), 1_000);
             PushTarget target = holdInheriting(quiet, push, ledger);
 
             quiet.world.log.stall(Topic.ledger(ledger));
@@ -234,7 +235,7 @@ class ErasuresTest {
     @Test
     void aGrowthMakesNoTopicsForARewriteThatMustWait() {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(4_000).setRetireMs(3_000), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.put(2, 20);
             quiet.runFor(20_000);
             quiet.await(quiet.admin()
@@ -255,7 +256,7 @@ class ErasuresTest {
     void aCanaryOfARemadeDatasetWaitsForTheDecision() {
         Quiet.play(quiet -> {
             long ledger = eraseAndRemake(quiet);
-            PushTarget target = holdInheriting(quiet, quiet.write(AsOf.NOW, 1_000), ledger);
+            PushTarget target = holdInheriting(quiet, quiet.write(quiet.cut(), 1_000), ledger);
             assertThatThrownBy(() -> quiet.await(
                             quiet.admin().tryPush(Rows.DATASET, target.pushId(), "east", Duration.ofMinutes(1))))
                     .hasStackTraceContaining("--take-over");
@@ -302,8 +303,7 @@ class ErasuresTest {
     }
 
     static long patchedKeys(Quiet quiet) {
-        PushJob job = quiet.await(
-                PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, new PushOptions(true, "", "")));
+        PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), Rows.DATASET, new PushOptions(true, "", "")));
         return quiet.await(job.commit(quiet.write(job, 2_000).tasks())).keys();
     }
 }

@@ -27,16 +27,16 @@ class ExportedEventsTest {
     void jsonLinesAreRefusedOnceTheDatasetTakesEventTimes() {
         Quiet.play(quiet -> {
             RecordWrite add = RecordWrite.add(KEY, Map.of("whole", 1L));
-            quiet.push(AsOf.age(Duration.ofHours(1)), 5);
+            quiet.push(quiet.ago(Duration.ofHours(1)), 5);
             save(quiet, add);
-            quiet.push(AsOf.NOW.withEventsOf(LINES), 6);
+            quiet.push(quiet.cut().withEventsOf(LINES), 6);
 
             save(
                     quiet,
                     add.at(Instant.ofEpochMilli(
                                     States.currentVersion(quiet.dataset()).getAsOfMs())
                             .plusSeconds(60)));
-            assertThatThrownBy(() -> quiet.push(AsOf.NOW.withEventsOf(LINES), 5))
+            assertThatThrownBy(() -> quiet.push(quiet.cut().withEventsOf(LINES), 5))
                     .hasStackTraceContaining("JSON Lines can't say which events");
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(7);
         });
@@ -45,11 +45,11 @@ class ExportedEventsTest {
     @Test
     void aFirstEventThatJsonLinesMayHaveIsRefusedAndALaterOneCounts() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.age(Duration.ofHours(3)), 5);
+            quiet.push(quiet.ago(Duration.ofHours(3)), 5);
             Instant exported =
                     Instant.ofEpochMilli(States.currentVersion(quiet.dataset()).getAsOfMs());
-            quiet.push(AsOf.age(Duration.ofHours(1)), 6);
-            quiet.push(AsOf.NOW.withEventsOf(LINES), 5);
+            quiet.push(quiet.ago(Duration.ofHours(1)), 6);
+            quiet.push(quiet.cut().withEventsOf(LINES), 5);
 
             RecordWrite add = RecordWrite.add(KEY, Map.of("whole", 1L));
             assertThatThrownBy(() -> save(quiet, add.at(exported.plus(Duration.ofHours(1)))))
@@ -62,7 +62,7 @@ class ExportedEventsTest {
     @Test
     void soIsOneOfACopyInANewDataset() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.age(Duration.ofHours(1)).withEventsOf(LINES), 5);
+            quiet.push(quiet.ago(Duration.ofHours(1)).withEventsOf(LINES), 5);
             Instant asOf =
                     Instant.ofEpochMilli(States.currentVersion(quiet.dataset()).getAsOfMs());
             assertThatThrownBy(() -> save(
@@ -80,14 +80,14 @@ class ExportedEventsTest {
     @Test
     void anAvroExportTakesALateEventThatItLacks() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.age(Duration.ofHours(3)), 5);
+            quiet.push(quiet.ago(Duration.ofHours(3)), 5);
             Version exported = States.currentVersion(quiet.dataset());
             Exported mark = AsOf.eventsOf(quiet.admin().state(), quiet.dataset(), exported.getPushId())
                     .setAsOfMs(exported.getAsOfMs())
                     .setWrites(SavedWrites.getDefaultInstance())
                     .build();
-            quiet.push(AsOf.age(Duration.ofHours(1)), 6);
-            quiet.push(AsOf.NOW.withEventsOf(mark), 5);
+            quiet.push(quiet.ago(Duration.ofHours(1)), 6);
+            quiet.push(quiet.cut().withEventsOf(mark), 5);
 
             RecordWrite late = RecordWrite.add(KEY, Map.of("whole", 1L))
                     .at(Instant.ofEpochMilli(exported.getAsOfMs()).plus(Duration.ofHours(1)));

@@ -153,7 +153,7 @@ final class GroupUser {
         boolean loaded = members.stream().noneMatch(member -> member.current().equals(Version.EMPTY));
         serve("activate", loaded && label.equals(served) ? List.of(world.pick(members)) : members, member -> {
             Oracle.Push data = draw(member, false, label);
-            return hold(member, data, AsOf.NOW, job -> commands.write(job, data, member.oracle));
+            return hold(member, data);
         });
     }
 
@@ -164,6 +164,11 @@ final class GroupUser {
                 label,
                 member.now(),
                 commands.someRows(patch, member.writes));
+    }
+
+    private Optional<Held> hold(Member member, Oracle.Push data) {
+        return commands.freshCut(client, member.name)
+                .flatMap(cut -> hold(member, data, cut, job -> commands.write(job, data, member.oracle)));
     }
 
     private Optional<Held> hold(
@@ -201,7 +206,7 @@ final class GroupUser {
 
     private void patch(Member member) {
         Oracle.Push data = draw(member, true, member.current().label());
-        hold(member, data, AsOf.NOW, job -> commands.write(job, data, member.oracle))
+        hold(member, data)
                 .ifPresent(held -> change(
                         "patch",
                         client.admin()

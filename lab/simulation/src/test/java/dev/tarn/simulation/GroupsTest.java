@@ -15,11 +15,11 @@ import dev.tarn.client.Write;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,12 +53,12 @@ class GroupsTest {
     @Test
     void aClientThatHasNotHeardOfAVersionReportsItsLabel() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             SimClient deaf = quiet.world.newClient("deaf", "east");
             quiet.await(deaf.tarn().connected());
             quiet.world.network.deafToControlState.add(deaf.process().machine.name());
-            PushJob job = quiet.await(PushJob.begin(
-                    quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.withLabel("m42")));
+            PushJob job = quiet.await(
+                    FreshCut.begin(quiet.client.tarn(), Rows.DATASET, PushOptions.DEFAULT.withLabel("m42")));
             quiet.await(job.commit(quiet.write(job, 2).tasks()));
             Session session = new Session();
             quiet.read(1, ReadOptions.in(session));
@@ -165,7 +165,7 @@ class GroupsTest {
         }
 
         CompletableFuture<PushResult> push(String name, PushOptions options, String label) {
-            return PushJob.begin(user.tarn(), name, AsOf.NOW, 0, options).thenCompose(job -> {
+            return FreshCut.begin(user.tarn(), name, options).thenCompose(job -> {
                 TaskWriter task = job.newTask(1 << 20);
                 (options.patch() ? List.of(world.pick(KEYS)) : KEYS)
                         .forEach(key -> task.putAsync(key, label.getBytes(UTF_8)));

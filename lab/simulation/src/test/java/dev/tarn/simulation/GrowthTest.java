@@ -13,6 +13,7 @@ import dev.tarn.protocol.rules.Rewrites;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.verify.traffic.FreshCut;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,8 +32,8 @@ class GrowthTest {
     @Test
     void sessionsCutsAndRollbacksOutlastIt() {
         Quiet.play(spec(0), quiet -> {
-            quiet.push(AsOf.NOW, 1);
-            quiet.push(AsOf.NOW, 2);
+            quiet.push(quiet.cut(), 1);
+            quiet.push(quiet.cut(), 2);
             Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
             Session session = new Session();
             quiet.tryPut(3, 30, session).requireSaved();
@@ -49,7 +50,7 @@ class GrowthTest {
     @Test
     void eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader() {
         Quiet.play(spec(5_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
             application.start();
             quiet.world.scheduler.await(5_000, application::behind);
@@ -74,7 +75,7 @@ class GrowthTest {
     @Test
     void aScanOfAPartitionFromBeforeItGivesNoPartOfItsRows() {
         Quiet.play(spec(1_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             Dataset before = quiet.dataset();
             grow(quiet, 4);
             quiet.runFor(10_000);
@@ -87,9 +88,9 @@ class GrowthTest {
     @Test
     void itEndsThoughACheckpointCoversAPatch() {
         Quiet.play(spec(0).setCheckpointMs(2_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
-            PushJob patch = quiet.await(
-                    PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.asPatch()));
+            quiet.push(quiet.cut(), 1);
+            PushJob patch =
+                    quiet.await(FreshCut.begin(quiet.client.tarn(), Rows.DATASET, PushOptions.DEFAULT.asPatch()));
             quiet.await(patch.commit(quiet.write(patch, 2).tasks()));
             quiet.put(0, 3);
             quiet.runFor(10_000);
@@ -102,7 +103,7 @@ class GrowthTest {
     @Test
     void aPushIsSplitBeneathACheckpoint() {
         Quiet.play(spec(1_000).setCheckpointMs(2_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(0, 2);
             quiet.runFor(10_000);
             grow(quiet, 2);
@@ -114,7 +115,7 @@ class GrowthTest {
     @Test
     void anotherCanFollowOnceThePushIsSplit() {
         Quiet.play(spec(1_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             grow(quiet, 2);
             quiet.runFor(30_000);
             assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
@@ -127,7 +128,7 @@ class GrowthTest {
     @Test
     void replicasStillMoveOnceThePushIsSplit() {
         Quiet.play(Shape.of(4, 1), spec(1_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             grow(quiet, 2);
             quiet.runFor(30_000);
             SimServer leaving = quiet.world.line("east", 0).getFirst();
@@ -172,7 +173,7 @@ class GrowthTest {
     @Test
     void anEmbeddedReaderServesOnUntilItHasLoadedARewrite() {
         Quiet.play(spec(5_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
             application.start();
             grow(quiet, 2);

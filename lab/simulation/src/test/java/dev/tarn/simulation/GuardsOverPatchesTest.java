@@ -68,7 +68,7 @@ class GuardsOverPatchesTest {
     @Test
     void mergedPatchesLackOnlyTheColumnsThatEachLacked() {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             for (List<String> lacked : List.of(List.of("y"), List.of("x", "y"))) {
                 PushJob patch = patch(quiet);
                 patch.checkColumns(new SchemaPlan(patch.dataset(), Map.of()), Map.of())
@@ -87,8 +87,8 @@ class GuardsOverPatchesTest {
     @Test
     void aHeldPatchCanBeReadWhereACanaryIsServed() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
-            PushJob full = quiet.begin(AsOf.NOW);
+            quiet.push(quiet.cut(), 1);
+            PushJob full = quiet.begin(quiet.cut());
             commit(quiet, full, 0, 8, PushJob.Option.HOLD);
             PushJob patch = patch(quiet);
             commit(quiet, patch, 20, 21, PushJob.Option.HOLD);

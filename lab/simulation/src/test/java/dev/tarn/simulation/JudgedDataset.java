@@ -140,7 +140,9 @@ final class JudgedDataset {
         var meaning = new Oracle.Backup(saved.of(), saved.writes(), pushed, saved.file());
         var data = new Oracle.Push(
                 "restore " + ++commands.rowsPushed, false, saved.of().label(), nextCut(), Map.of(), meaning);
-        return begin(data, pushed ? backup.pushing() : backup.restoring(), true)
+        Optional<AsOf> asOf =
+                pushed ? commands.freshCut(client, name).map(backup::pushing) : Optional.of(backup.restoring());
+        return asOf.flatMap(moment -> begin(data, moment, true))
                 .flatMap(job -> seal(new Written(job, data, null), backup.writeTo(job), true));
     }
 
@@ -181,7 +183,13 @@ final class JudgedDataset {
         List<Moment> recent = moments.stream()
                 .filter(moment -> moment.cut.rank() > (patch ? rankOfAnyPush : rankOfFullPush))
                 .toList();
-        Moment moment = recent.isEmpty() || world.oneIn(4) ? new Moment(AsOf.NOW, nextCut(), true) : world.pick(recent);
+        Optional<Moment> drawn = recent.isEmpty() || world.oneIn(4)
+                ? commands.freshCut(client, name).map(cut -> new Moment(cut, nextCut(), true))
+                : Optional.of(world.pick(recent));
+        if (drawn.isEmpty()) {
+            return Optional.empty();
+        }
+        Moment moment = drawn.get();
         String column = widens ? columns.newName() : null;
         var data = new Oracle.Push(
                 (patch ? "patch " : "push ") + ++commands.rowsPushed,

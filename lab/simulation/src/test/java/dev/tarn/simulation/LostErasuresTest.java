@@ -16,7 +16,6 @@ import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,7 +128,7 @@ class LostErasuresTest {
     }
 
     private static void eraseAndLoseWithItsLedger(Quiet quiet) {
-        quiet.push(AsOf.NOW, 1_000);
+        quiet.push(quiet.cut(), 1_000);
         quiet.put(2, 20);
         long kept = quiet.logEnd();
         KeyPrints keys = KeyPrints.newBuilder().addPrints(print(quiet, 1)).build();
@@ -140,7 +139,7 @@ class LostErasuresTest {
     }
 
     private static void eraseAndLose(Quiet quiet, long afterMs) {
-        quiet.push(AsOf.NOW, 1_000);
+        quiet.push(quiet.cut(), 1_000);
         long kept = quiet.logEnd();
         erase(quiet, 1);
         quiet.runFor(afterMs);

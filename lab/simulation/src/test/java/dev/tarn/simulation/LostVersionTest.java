@@ -7,7 +7,6 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,7 @@ class LostVersionTest {
     void aConfirmedPushTakesItsPlace() {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             quiet.put(1, 10);
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             long pushId = States.currentVersion(quiet.dataset()).getPushId();
             quiet.world.servers.forEach(SimNode::crash);
             quiet.await(
@@ -37,7 +36,7 @@ class LostVersionTest {
 
     /** Its seal waits 2 minutes for the replicas. */
     private static void push(Quiet quiet, long stamp, PushJob.Option... options) {
-        Quiet.Written push = quiet.write(AsOf.NOW, stamp);
+        Quiet.Written push = quiet.write(quiet.cut(), stamp);
         quiet.world.scheduler.await(180_000, "The seal", push.job().seal(push.tasks(), options));
         quiet.await(push.job().awaitDone());
     }

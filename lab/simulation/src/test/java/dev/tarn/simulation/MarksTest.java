@@ -12,7 +12,6 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.MarkTable;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
@@ -32,7 +31,7 @@ class MarksTest {
     void aReplicaThatHasOnlyTheTrimmedLogTellsRepeatsFromNewWrites() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));
-            Quiet.Written push = quiet.write(AsOf.NOW, PUSHED);
+            Quiet.Written push = quiet.write(quiet.cut(), PUSHED);
             // This copy lies between the cut and the note.
             send(quiet, messages.subList(0, 3));
             finish(quiet, push);
@@ -48,7 +47,7 @@ class MarksTest {
     void aNewLeaderReadsBackToTheLastSummary() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 2_500));
-            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
+            finish(quiet, quiet.write(quiet.cut(), PUSHED));
             send(quiet, messages.subList(2_500, 4_000));
             quiet.servers().forEach(SimNode::crash);
             quiet.servers().forEach(SimNode::start);
@@ -125,7 +124,7 @@ class MarksTest {
     void aFeedGoesOnThoughTheLogHasLostTheNote() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));
-            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
+            finish(quiet, quiet.write(quiet.cut(), PUSHED));
             lose(quiet, quiet.dataset().getMarkNotes(0));
             quiet.rebuildAll();
             send(quiet, messages.subList(3, 4));
@@ -137,7 +136,7 @@ class MarksTest {
     void marksAreUnknownOnceTheirNoteAndAllReplicasAreLostAndALateRepeatDoesNotCount() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));
-            Quiet.Written push = quiet.write(AsOf.NOW, PUSHED);
+            Quiet.Written push = quiet.write(quiet.cut(), PUSHED);
             send(quiet, Collections.nCopies(200, messages.getFirst()));
             finish(quiet, push);
             loseWithAllReplicas(quiet, quiet.dataset().getTrim(0));
@@ -155,7 +154,7 @@ class MarksTest {
     void marksAreUnknownIfAPushHasMessagesThatTheLogAndAllReplicasHaveLost() {
         Quiet.play(quiet -> {
             quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             send(quiet, List.of(firstOfARun(quiet, 0, 1)));
             long kept = quiet.logEnd();
             send(
@@ -163,7 +162,7 @@ class MarksTest {
                     LongStream.range(2, 200)
                             .mapToObj(n -> firstOfARun(quiet, 0, n))
                             .toList());
-            quiet.push(AsOf.NOW, PUSHED);
+            quiet.push(quiet.cut(), PUSHED);
             loseWithAllReplicas(quiet, kept);
 
             assertAllRead(quiet, PUSHED);

@@ -11,7 +11,6 @@ import dev.tarn.proto.Mark;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
@@ -29,7 +28,7 @@ class MissedRestoreTest {
     void aServerThatHasMissedItWaitsForTheControlState(boolean reachesPeers) {
         Quiet.play(quiet -> {
             quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             // An id keeps the stream from being trimmed.
             RecordWrite first = RecordWrite.put(1L, Rows.fields(10)).withId("first");
             quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(first)))
@@ -75,7 +74,7 @@ class MissedRestoreTest {
                 .addPosition(0)
                 .build();
         quiet.await(quiet.world.log.save(quiet.stream(), 0, MarkRecords.passing(quiet.dataset(), List.of(begun))));
-        quiet.push(AsOf.NOW, 2_000);
+        quiet.push(quiet.cut(), 2_000);
         submit(
                 quiet,
                 Command.newBuilder()

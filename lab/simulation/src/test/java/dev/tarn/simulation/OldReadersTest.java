@@ -23,7 +23,7 @@ class OldReadersTest {
     @Test
     void itsEmbeddedReadersAndExportsGetNoRows() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             readsOf(quiet, 4).forEach(quiet::callServer);
 
             restoreNotes(quiet);

@@ -21,13 +21,13 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
-import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.stream.StreamChunk;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, sender);
             send(quiet, sender, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             send(quiet, sender, 200, 300);
             lose(quiet, kept);
 
@@ -103,7 +103,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, sender);
             send(quiet, sender, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             lose(quiet, kept + 50);
             send(quiet, sender, 0, 300);
             lose(quiet, kept);
@@ -119,7 +119,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, sender);
             send(quiet, sender, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             quiet.lose(quiet.stream(), kept);
             quiet.runFor(8_000);
             var _ = quiet.admin()
@@ -145,7 +145,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.FEED);
             send(quiet, Sender.FEED, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             lose(quiet, kept);
 
             Feed feed = quiet.dataset().getFeeds(0);
@@ -244,7 +244,7 @@ class OriginsTest {
                     .setVersion(States.currentVersion(quiet.dataset()).getNumber())
                     .addEnds(quiet.logEnd());
             export.getWritesBuilder().setDatasetId(quiet.dataset().getId());
-            quiet.push(AsOf.NOW.withEventsOf(export.build()), 1_010);
+            quiet.push(quiet.cut().withEventsOf(export.build()), 1_010);
 
             send(quiet, Sender.IDS, 0, 20);
             assertAllRead(quiet, 1_020);
@@ -256,7 +256,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.IDS);
             send(quiet, Sender.IDS, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             quiet.lose(quiet.stream(), kept);
             var _ = trySend(quiet, Sender.IDS, 5, 15);
             assertThat(quiet.await(trySend(quiet, Sender.IDS, 200, 210)).saved())
@@ -274,7 +274,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.FEED);
             send(quiet, Sender.IDS, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             quiet.lose(quiet.stream(), kept);
             var _ = trySend(quiet, Sender.FEED, 10, 11);
             accept(quiet);
@@ -289,8 +289,7 @@ class OriginsTest {
             long kept = sendWhatSurvives(quiet, Sender.IDS);
             send(quiet, Sender.IDS, 10, 200);
             Quiet.Written patch = quiet.write(
-                    quiet.await(PushJob.begin(
-                            quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, new PushOptions(true, "", ""))),
+                    quiet.await(FreshCut.begin(quiet.client.tarn(), Rows.DATASET, new PushOptions(true, "", ""))),
                     5_200);
             quiet.await(patch.job().seal(patch.tasks()));
             quiet.await(patch.job().awaitDone());
@@ -307,7 +306,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.IDS);
             send(quiet, Sender.IDS, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             quiet.lose(quiet.stream(), kept);
             quiet.rebuildAll();
             assertThatThrownBy(() -> accept(quiet)).hasStackTraceContaining("when the ids expire");
@@ -358,7 +357,7 @@ class OriginsTest {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.IDS);
             send(quiet, Sender.IDS, 10, 200);
-            quiet.push(AsOf.NOW, 5_200);
+            quiet.push(quiet.cut(), 5_200);
             quiet.runFor(8_000);
             quiet.servers().forEach(SimNode::crash);
             quiet.lose(quiet.stream(), kept);
@@ -375,7 +374,7 @@ class OriginsTest {
     private static void play(DatasetSpec.Builder spec, Consumer<Quiet> script) {
         Quiet.play(spec, quiet -> {
             quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.world.scheduler.datasetsWithLosses.add(quiet.dataset().getId());
             script.accept(quiet);
         });

@@ -75,7 +75,7 @@ class OverlappingPushesTest {
         Quiet.play(quiet -> {
             quiet.put(KEY, 1);
             quiet.world.log.setClockSkewMs(100_000);
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.world.log.setClockSkewMs(0);
             Cut earlier = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
             quiet.put(KEY, 2);
@@ -116,7 +116,7 @@ class OverlappingPushesTest {
     }
 
     private static PushJob holdEmpty(Quiet quiet) {
-        PushJob job = quiet.begin(AsOf.NOW);
+        PushJob job = quiet.begin(quiet.cut());
         quiet.await(job.commit(List.of(), PushJob.Option.HOLD, PushJob.Option.UNCHECKED));
         return job;
     }
@@ -143,7 +143,7 @@ class OverlappingPushesTest {
     }
 
     private static PushJob hold(Quiet quiet, long stamp) {
-        Quiet.Written push = quiet.write(AsOf.NOW, stamp);
+        Quiet.Written push = quiet.write(quiet.cut(), stamp);
         quiet.await(push.job().seal(push.tasks(), PushJob.Option.HOLD));
         quiet.await(push.job().awaitDone());
         return push.job();

@@ -91,7 +91,7 @@ class PatchDeletesTest {
             delete(quiet, beginPatch(quiet));
             pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
             if (pushedOver) {
-                pushAnotherKey(quiet, quiet.begin(AsOf.NOW));
+                pushAnotherKey(quiet, quiet.begin(quiet.cut()));
             }
         });
     }

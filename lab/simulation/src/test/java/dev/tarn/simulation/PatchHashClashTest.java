@@ -9,11 +9,11 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.KeyHash;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.traffic.FreshCut;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,7 @@ class PatchHashClashTest {
     }
 
     private void push(PushOptions options, int key, long value) {
-        PushJob job = await(PushJob.begin(user.tarn(), NAME, AsOf.NOW, 0, options));
+        PushJob job = await(FreshCut.begin(user.tarn(), NAME, options));
         TaskWriter task = job.newTask(1 << 20);
         task.put(
                 Integer.toString(key).getBytes(UTF_8),

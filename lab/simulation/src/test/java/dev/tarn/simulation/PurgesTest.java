@@ -78,7 +78,7 @@ class PurgesTest {
             long number = erase(quiet, 1);
             quiet.runFor(Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS + 30_000);
             assertThat(waitingFor(quiet, number)).contains("a trim");
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             quiet.runFor(WITHIN_MS);
             assertThat(waitingFor(quiet, number)).isEmpty();
         });
@@ -159,7 +159,7 @@ class PurgesTest {
     void rewritesCatchUpWithFrequentPatches() {
         long withinMs = 1_500_000;
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(withinMs), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             long number = erase(quiet, 1);
             quiet.runFor(withinMs / 2 - 30_000);
             for (int patch = 0; patch < 30; patch++) {
@@ -173,7 +173,7 @@ class PurgesTest {
     @Test
     void aReplicaThatLacksTheErasureDoesNotAnswerFromARewrite() {
         Quiet.play(quick().setPurgeMs(4_000), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             SimServer lagging = quiet.world.line("west", 0).getLast();
             quiet.await(quiet.admin().setRegionDrained("west", true));
             quiet.world
@@ -194,7 +194,7 @@ class PurgesTest {
     @Test
     void aReaderThatWasPausedThroughAPurgeDeletesItsOlderFiles() {
         Quiet.play(quick(), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             SimApplication reader = new SimApplication(quiet.world, "app", "east", List.of(0));
             reader.start();
             quiet.runFor(5_000);

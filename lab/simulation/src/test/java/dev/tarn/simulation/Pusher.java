@@ -1,6 +1,5 @@
 package dev.tarn.simulation;
 
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
@@ -10,6 +9,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +62,7 @@ final class Pusher {
         long startMs = world.scheduler.nowMs();
         world.scheduler.track("push", ended, _ -> {}, _ -> {});
         onStage.accept(Stage.BEGINNING);
-        return PushJob.begin(client.tarn(), Rows.DATASET, AsOf.NOW, 0)
+        return FreshCut.begin(client.tarn(), Rows.DATASET)
                 .thenCompose(job -> {
                     world.history.add(
                             new Event.PushBegun(job.target().pushId(), Rows.KEYS, startMs, world.scheduler.nowMs()));

@@ -1,6 +1,7 @@
 package dev.tarn.simulation;
 
 import dev.tarn.client.Admin;
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
@@ -26,8 +27,10 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +143,16 @@ final class Quiet {
         GetReply.Outcome outcome = reply.outcomes()[0];
         boolean answered = outcome == GetReply.Outcome.FOUND || outcome == GetReply.Outcome.ABSENT;
         return new Answer(answered ? stamp(reply.values()[0]) : REFUSED, reply.lagMs());
+    }
+
+    /** After all writes so far. */
+    AsOf cut() {
+        return await(FreshCut.take(client.tarn(), Rows.DATASET));
+    }
+
+    /** By the log's clock. */
+    AsOf ago(Duration age) {
+        return AsOf.time(await(Cut.logTime(client.tarn(), dataset())).minus(age));
     }
 
     /** Of keys 0 to 7. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.push.AsOf;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +15,7 @@ class RepeatedCommitTest {
             quiet.put(100, 10);
             quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(RecordWrite.delete(100L, 20L))))
                     .requireSaved();
-            Quiet.Written push = quiet.write(AsOf.NOW, 1_000);
+            Quiet.Written push = quiet.write(quiet.cut(), 1_000);
             quiet.await(push.job().seal(push.tasks()));
 
             assertThat(quiet.await(push.job().commit(push.tasks())).version()).isEqualTo(1);

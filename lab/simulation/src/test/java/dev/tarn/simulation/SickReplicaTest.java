@@ -3,12 +3,12 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.traffic.FreshCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,10 +33,10 @@ class SickReplicaTest {
     @Test
     void verifyNamesAReplicaThatLacksTheCanary() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             SimServer sick = quiet.world.line("west", 0).getLast();
             new Faults(quiet.world).pause(sick, 600);
-            PushJob job = quiet.begin(AsOf.NOW);
+            PushJob job = quiet.begin(quiet.cut());
             spoilFolder(sick, job);
             quiet.await(job.commit(quiet.write(job, 2).tasks(), PushJob.Option.HOLD));
             quiet.await(quiet.admin().tryPush(Rows.DATASET, job.target().pushId(), "west", Duration.ofMinutes(1)));
@@ -65,8 +65,7 @@ class SickReplicaTest {
             SimServer sick = world.line("west", 0).get(placeInLine);
             // So that the folder is spoiled before the server hears of the push.
             new Faults(world).pause(sick, 600);
-            PushJob job = scheduler.await(
-                    60_000, "The push's start", PushJob.begin(client.tarn(), Rows.DATASET, AsOf.NOW, 0));
+            PushJob job = scheduler.await(60_000, "The push's start", FreshCut.begin(client.tarn(), Rows.DATASET));
             spoilFolder(sick, job);
 
             TaskWriter writer = job.newTask(1 << 20);

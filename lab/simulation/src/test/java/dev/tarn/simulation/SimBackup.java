@@ -82,8 +82,8 @@ final class SimBackup {
         return AsOf.restoring(mark.setAsOfMs(0).build());
     }
 
-    AsOf pushing() {
-        return AsOf.NOW.withEventsOf(mark.setAsOfMs(0).build());
+    AsOf pushing(AsOf cut) {
+        return cut.withEventsOf(mark.setAsOfMs(0).build());
     }
 
     /** Call it before {@link #restoring}. */

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Multiset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.traffic.FreshCut;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -60,6 +62,11 @@ final class UserCommands {
             }
         });
         return writer.finish();
+    }
+
+    /** A cut after all writes so far, for a push that begins at once. */
+    Optional<AsOf> freshCut(SimClient client, String dataset) {
+        return attempt("fresh cut", FreshCut.take(client.tarn(), dataset), true);
     }
 
     /** Any command may fail under faults, but a valid one must not be refused. */

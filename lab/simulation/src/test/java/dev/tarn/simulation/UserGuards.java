@@ -8,6 +8,7 @@ import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.simulation.Oracle.Version;
+import dev.tarn.verify.traffic.FreshCut;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +74,7 @@ final class UserGuards {
     /** A run makes at most one version, unless a backup that lacks it has been restored. */
     private void repeatRun() {
         String run = world.pick(List.copyOf(everServed));
-        var begun = PushJob.begin(
-                client.tarn(), dataset.name, AsOf.NOW, 0, labelled().withRun(run));
+        var begun = FreshCut.begin(client.tarn(), dataset.name, labelled().withRun(run));
         expect("rerun", begun, served.contains(run), "has been pushed already").ifPresent(this::abort);
     }
 
@@ -83,7 +83,7 @@ final class UserGuards {
         boolean many = world.oneIn(2);
         var data = new Oracle.Push("trial 0", false, current.label(), null, extraRows(many ? MANY_KEYS : FEW_KEYS));
         if (!current.equals(Version.EMPTY)) {
-            PushJob job = require(PushJob.begin(client.tarn(), dataset.name, AsOf.NOW, 0, labelled()));
+            PushJob job = require(FreshCut.begin(client.tarn(), dataset.name, labelled()));
             var held = commands.write(job, data, dataset.oracle)
                     .thenCompose(task -> job.seal(List.of(task), PushJob.Option.HOLD))
                     .thenApply(_ -> job);

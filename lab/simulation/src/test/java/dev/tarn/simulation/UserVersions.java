@@ -12,6 +12,7 @@ import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskResult;
 import dev.tarn.simulation.Oracle.Version;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,12 +133,10 @@ final class UserVersions {
             return;
         }
         String label = backup.meaning.of().label();
-        var data = new Oracle.Push(
-                "restore " + ranks, false, label, moment(AsOf.NOW).cut(), Map.of(), backup.meaning);
+        var data = new Oracle.Push("restore " + ranks, false, label, nextCut(), Map.of(), backup.meaning);
         commands.attempt(
                         "begin",
-                        PushJob.begin(
-                                client.tarn(), RandomUser.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.withLabel(label)),
+                        FreshCut.begin(client.tarn(), RandomUser.DATASET, PushOptions.DEFAULT.withLabel(label)),
                         true)
                 .map(push -> new Job(push, data))
                 .ifPresent(job -> commands.attempt(
@@ -175,13 +174,22 @@ final class UserVersions {
     }
 
     private Moment moment(AsOf asOf) {
-        return new Moment(asOf, new Oracle.Cut(oracle.writes().size(), ++ranks));
+        return new Moment(asOf, nextCut());
+    }
+
+    private Oracle.Cut nextCut() {
+        return new Oracle.Cut(oracle.writes().size(), ++ranks);
     }
 
     private void begin() {
-        Moment moment = cuts.isEmpty() || world.oneIn(2)
-                ? moment(AsOf.NOW)
-                : world.oneIn(2) ? cuts.getLast() : world.pick(cuts);
+        if (cuts.isEmpty() || world.oneIn(2)) {
+            commands.freshCut(client, RandomUser.DATASET).map(this::moment).ifPresent(this::begin);
+        } else {
+            begin(world.oneIn(2) ? cuts.getLast() : world.pick(cuts));
+        }
+    }
+
+    private void begin(Moment moment) {
         boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
         String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
         // A repeat draws no rows, but its name must still tell when it began.

@@ -33,7 +33,7 @@ class WayBackTest {
     @ValueSource(booleans = {false, true})
     void aRollbackPassesOverARepeatedPush(boolean compressed) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             // Each push carries the delete under a key of its own.
             quiet.await(quiet.client
                             .tarn()
@@ -41,7 +41,7 @@ class WayBackTest {
                             .writeAsync(List.of(RecordWrite.delete(STREAMED_KEY, 50L))))
                     .requireSaved();
             for (int run = 0; run < 3; run++) {
-                PushJob job = quiet.begin(AsOf.NOW);
+                PushJob job = quiet.begin(quiet.cut());
                 if (compressed) {
                     quiet.await(job.compress(new Sample()));
                 }
@@ -55,13 +55,13 @@ class WayBackTest {
     @Test
     void aRepeatIsKnownWhateverItsCompressionAndErasures() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
-            quiet.push(AsOf.NOW, 2);
-            PushJob job = quiet.begin(AsOf.NOW);
+            quiet.push(quiet.cut(), 1);
+            quiet.push(quiet.cut(), 2);
+            PushJob job = quiet.begin(quiet.cut());
             quiet.await(job.compress(new Sample()));
             quiet.await(job.commit(quiet.write(job, 2).tasks()));
             quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(5L), new Session()));
-            quiet.push(AsOf.NOW, 2);
+            quiet.push(quiet.cut(), 2);
             quiet.await(quiet.admin().rollBack(Rows.DATASET));
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
         });
@@ -72,10 +72,10 @@ class WayBackTest {
     @ValueSource(booleans = {false, true})
     void soIsARepeatOfTheLastReleasesPush(boolean compressed) {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(0L), new Session()));
             for (boolean old : List.of(true, false)) {
-                PushJob job = quiet.begin(AsOf.NOW);
+                PushJob job = quiet.begin(quiet.cut());
                 if (compressed) {
                     quiet.await(job.compress(new Sample()));
                 }
@@ -110,7 +110,7 @@ class WayBackTest {
     @Test
     void aRetriedRollbackThatNamesNoVersionGoesBackOnce() {
         Quiet.play(DatasetSpec.newBuilder().setKeep(3), quiet -> {
-            List.of(1, 2, 3).forEach(night -> quiet.push(AsOf.NOW, night));
+            List.of(1, 2, 3).forEach(night -> quiet.push(quiet.cut(), night));
             VersionAdmin versions = quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1));
             quiet.await(versions.rollBackOnce());
             Throwable refusal = quiet.await(versions.rollBackOnce().handle((_, failure) -> failure));
@@ -124,9 +124,9 @@ class WayBackTest {
     @Test
     void aRollbackOutlastsCheckpointsAndTheTrimmingOfItsStream() {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(CHECKPOINT_MS), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(2, 77);
-            quiet.push(AsOf.NOW, 2);
+            quiet.push(quiet.cut(), 2);
             quiet.put(3, 88);
             long written = quiet.logEnd();
             stream(quiet, 5 * CHECKPOINT_MS);
@@ -141,11 +141,11 @@ class WayBackTest {
     @Test
     void theStreamIsTrimmedThoughEveryPushRepeatsTheLast() {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(3 * CHECKPOINT_MS), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(2, 77);
             long written = quiet.logEnd();
             for (int night = 0; night < 8; night++) {
-                quiet.push(AsOf.NOW, 2);
+                quiet.push(quiet.cut(), 2);
                 stream(quiet, CHECKPOINT_MS);
             }
             assertThat(quiet.dataset().getTrim(0)).isGreaterThan(written);
@@ -157,7 +157,7 @@ class WayBackTest {
     @Test
     void aCutOutlastsCheckpointsForAsLongAsItIsValid() {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(CHECKPOINT_MS), quiet -> {
-            quiet.push(AsOf.NOW, 1);
+            quiet.push(quiet.cut(), 1);
             quiet.put(2, 77);
             quiet.runFor(3_000);
             Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));

@@ -13,9 +13,8 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
-import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ class WriteBackTest {
     @ValueSource(booleans = {false, true})
     void aCheckpointAndThePushBeneathIt(boolean grown) {
         Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(10_000).setRetireMs(1_000), quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             stream(quiet);
             long written = quiet.logEnd();
             quiet.runFor(30_000);
@@ -53,15 +52,14 @@ class WriteBackTest {
     @Test
     void aRestoreUnderAPatchAndAnErasureAndThenTheirCopies() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
+            quiet.push(quiet.cut(), 1_000);
             stream(quiet);
             quiet.restore(quiet.backUp());
             quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(4L), new Session()));
             assertOutlastsLosses(quiet, PushKind.FULL);
 
             Quiet.Written patch = quiet.write(
-                    quiet.await(PushJob.begin(
-                            quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, new PushOptions(true, "", ""))),
+                    quiet.await(FreshCut.begin(quiet.client.tarn(), Rows.DATASET, new PushOptions(true, "", ""))),
                     2_000);
             quiet.await(patch.job().seal(patch.tasks()));
             quiet.await(patch.job().awaitDone());

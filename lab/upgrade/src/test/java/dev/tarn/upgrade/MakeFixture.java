@@ -183,7 +183,12 @@ final class MakeFixture {
         tarn("push", "ordered", rows);
         datasets.write("ordered", "{'key':1,'delete':true,'at':20}");
         if (format >= 3) {
-            tarn("push", "ordered", rows, "--as-of=now");
+            tarn(
+                    "push",
+                    "ordered",
+                    rows,
+                    "--as-of",
+                    tarn("cut", "ordered").get("cut").asText());
         }
         writeBelowACheckpoint("ordered", "{'key':2,'delete':true,'at':20}");
         datasets.write("ordered", "{'key':3,'delete':true,'at':20}");

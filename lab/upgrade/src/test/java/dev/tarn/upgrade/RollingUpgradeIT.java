@@ -140,7 +140,13 @@ class RollingUpgradeIT {
         sessions.getFirst().checkAll();
         assertThat(cluster.tarn(old, "get", "rows", "777").at("/values/0/text").asText())
                 .isEqualTo("first");
-        cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now");
+        cluster.tarn(
+                old,
+                "push",
+                "rows",
+                datasets.night("third"),
+                "--as-of",
+                cluster.tarn("cut", "rows").get("cut").asText());
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
     }

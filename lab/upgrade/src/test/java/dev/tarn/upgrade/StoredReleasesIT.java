@@ -75,7 +75,12 @@ class StoredReleasesIT {
                 expected.model = 1;
             }
             expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
-            cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now");
+            cluster.tarn(
+                    "push",
+                    "rows",
+                    datasets.night("third"),
+                    "--as-of",
+                    cluster.tarn("cut", "rows").get("cut").asText());
             assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                     .isEqualTo("third");
             if (format >= 3) {

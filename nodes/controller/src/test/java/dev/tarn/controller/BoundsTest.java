@@ -233,11 +233,7 @@ class BoundsTest {
     }
 
     private static Command.Builder begin(long id, long bytes) {
-        return command()
-                .setBeginPush(BeginPush.newBuilder()
-                        .setPushId(id)
-                        .setNow(Nothing.getDefaultInstance())
-                        .setExpectedBytes(bytes));
+        return command().setBeginPush(BeginPush.newBuilder().setPushId(id).setExpectedBytes(bytes));
     }
 
     private static Command.Builder create(int partitions) {

@@ -505,7 +505,7 @@ class ControllerTest {
     }
 
     private void begin(long id) {
-        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(id).setNow(Nothing.getDefaultInstance())));
+        cluster.run(command().setBeginPush(cluster.atCut().setPushId(id)));
     }
 
     private void seal(long id) {

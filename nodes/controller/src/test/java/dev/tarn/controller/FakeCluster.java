@@ -8,6 +8,7 @@ import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.AbortCause;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockError;
@@ -249,6 +250,17 @@ final class FakeCluster implements Transport {
 
     Dataset dataset() {
         return States.requireDataset(state(), DATASET, 0);
+    }
+
+    /** A push as of a cut after all writes so far. */
+    BeginPush.Builder atCut() {
+        Dataset dataset = dataset();
+        return BeginPush.newBuilder()
+                .setTimeMs(wallMs())
+                .setTaken(true)
+                .setLossesAccepted(dataset.getLossesAccepted())
+                .addAllCut(join(admin.endOffsets(
+                        Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())));
     }
 
     List<Placement> lines(String region) {

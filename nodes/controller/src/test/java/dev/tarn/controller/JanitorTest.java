@@ -44,7 +44,7 @@ class JanitorTest {
     void aPushWithoutAnIdMakesNoTopic() {
         cluster.log.stall(STREAM, 0);
         assertThatThrownBy(() -> cluster.run(
-                        command().setBeginPush(BeginPush.newBuilder().setNow(NOTHING))))
+                        command().setBeginPush(BeginPush.newBuilder().setTimeMs(cluster.wallMs()))))
                 .hasMessageContaining("other than 0");
         assertThat(topics()).containsExactlyInAnyOrder(Topic.CONTROL, STREAM);
     }
@@ -92,8 +92,7 @@ class JanitorTest {
     void theTopicOfAPushThatIsForgottenGoes() {
         cluster.deletesFail = true;
         for (long push = 1; push <= 12; push++) {
-            cluster.run(command()
-                    .setBeginPush(BeginPush.newBuilder().setPushId(push).setNow(NOTHING)));
+            cluster.run(command().setBeginPush(cluster.atCut().setPushId(push)));
             cluster.join(cluster.admin.append(Topic.batch(DATASET_ID, push), 0, new byte[1]));
             cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(push)));
         }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
@@ -120,7 +119,7 @@ class LostRecordsCommandsTest {
     @Test
     void aPushWhoseLogHasLostItsEndIsAFault() {
         Topic batch = Topic.batch(DATASET_ID, 1);
-        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        cluster.run(command().setBeginPush(cluster.atCut().setPushId(1)));
         cluster.join(cluster.admin.append(batch, 0, new byte[1]));
         SealPush.Builder seal = SealPush.newBuilder().setPushId(1);
         seal.getManifestBuilder().addPartitionsBuilder().setKeys(1).setEndOffset(1);

@@ -261,7 +261,7 @@ class PushSchemasTest {
     @Tag(NO_SCHEMA)
     void aFirstPushThatFailsLeavesNoColumnInAStreamedDatasetEither() {
         cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
-        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        cluster.run(command().setBeginPush(cluster.atCut().setPushId(1)));
         add("junk", 1);
         cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
         assertThat(schemas().currentId()).as("the schema that reads show").isZero();

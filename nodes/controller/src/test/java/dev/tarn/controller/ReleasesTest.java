@@ -44,7 +44,7 @@ class ReleasesTest {
 
     private void begin(long id) {
         write();
-        run(command().setBeginPush(BeginPush.newBuilder().setPushId(id).setNow(Nothing.getDefaultInstance())));
+        run(command().setBeginPush(cluster.atCut().setPushId(id)));
     }
 
     private void load(long id, boolean hold) {

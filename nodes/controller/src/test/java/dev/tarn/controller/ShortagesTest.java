@@ -12,7 +12,6 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
@@ -71,7 +70,7 @@ class ShortagesTest {
 
     @Test
     void aPushOutlivesOneFullRegionButNotTwo() {
-        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1)));
         report("east", replica -> replica.setOutOfRoom(true));
         assertThat(States.healthyRegions(cluster.state())).containsExactly("central", "west");
         assertThat(cluster.dataset().getPushes(0).getStage()).isEqualTo(Push.Stage.WRITING);
@@ -87,7 +86,7 @@ class ShortagesTest {
                 .setPlacingColumns(1);
         Command.Builder placed = Command.newBuilder().setDataset("placed").setDatasetId(78);
         cluster.run(placed.setCreateDataset(CreateDataset.newBuilder().setSpec(spec)));
-        cluster.run(placed.setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        cluster.run(placed.setBeginPush(BeginPush.newBuilder().setPushId(1)));
         Supplier<Push> push = () -> cluster.state().getDatasetsOrThrow("placed").getPushes(0);
         long free = 1 << 30;
 

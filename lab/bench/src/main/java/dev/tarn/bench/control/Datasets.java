@@ -12,7 +12,6 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Result;
 import dev.tarn.proto.SealPush;
@@ -86,7 +85,8 @@ final class Datasets {
         pushId++;
         BeginPush.Builder begin = BeginPush.newBuilder()
                 .setPushId(pushId)
-                .setNow(Nothing.getDefaultInstance())
+                .setTimeMs(0)
+                .setTaken(true)
                 .addAllCut(Collections.nCopies(partitions, STREAM_POSITION));
         Manifest.Builder manifest = Manifest.newBuilder();
         for (int i = 0; i < partitions; i++) {

@@ -57,8 +57,8 @@ class GrowthIT {
                 cluster.tarn("export", NAME, backup);
                 cluster.tarn("push", NAME, backup, "--as-of", cut);
                 cluster.tarn("dataset", "set", NAME, "--checkpoint=6s");
-                cluster.tarn("push", NAME, rows(190, 210), "--patch", "--as-of=now");
-                cluster.tarn("push", NAME, rows(205, 220), "--patch", "--as-of=now");
+                cluster.tarn("push", NAME, rows(190, 210), "--patch", "--as-of", cluster.cut(NAME));
+                cluster.tarn("push", NAME, rows(205, 220), "--patch", "--as-of", cluster.cut(NAME));
                 growWhileKilling(Role.CONTROLLER, 8, client);
                 await("a merge")
                         .atMost(PATIENCE)

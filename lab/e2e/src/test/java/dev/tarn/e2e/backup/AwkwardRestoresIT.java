@@ -33,7 +33,8 @@ class AwkwardRestoresIT extends FedDataset {
             List<PushJob> running = new ArrayList<>();
             assertThatThrownBy(() -> {
                         while (running.size() < 100) {
-                            running.add(TarnClient.await(PushJob.begin(client, name, AsOf.NOW, 0)));
+                            running.add(
+                                    TarnClient.await(PushJob.begin(client, name, AsOf.parse(cluster.cut(name)), 0)));
                         }
                     })
                     .hasMessageContaining("running or held");

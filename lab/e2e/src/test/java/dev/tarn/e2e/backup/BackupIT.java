@@ -98,7 +98,7 @@ class BackupIT {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
         assertThat(result.stderr())
                 .contains("1 key without a required field", "removed fields [gone]", "which values expire", "grown");
-        assertThat(Advice.follow(cluster, "push", "gaps", path("gaps.avro"), "--as-of", "now")
+        assertThat(Advice.follow(cluster, "push", "gaps", path("gaps.avro"), "--as-of", cluster.cut("gaps"))
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);
@@ -130,7 +130,7 @@ class BackupIT {
                 .containsExactly("0x6291456", "1x6291456", "2x6291456");
         assertThat(cluster.tarn("explain", "whole", "unfinished").findValuesAsText("kind"))
                 .containsExactly("set");
-        cluster.tarn("push", "whole", path("whole.backup"), "--as-of", "now", "--confirm=hidden-writes");
+        cluster.tarn("push", "whole", path("whole.backup"), "--as-of", cluster.cut("whole"), "--confirm=hidden-writes");
         write("whole", RecordWrite.set("unfinished", Map.of("b", 3)));
         assertThat(rows("whole").get("unfinished").toString()).contains("\"a\":1,\"b\":3");
     }
@@ -162,7 +162,7 @@ class BackupIT {
             keys.parallelStream().forEach(key -> write(name, RecordWrite.add(key, Map.of("a", 1))));
             cluster.tarn("export", name, part, "--part", parts.indexOf(part) + 1 + "/2", "--of-version", "1");
         }
-        assertThat(Advice.run(cluster, "push", name, parts.getFirst(), "--as-of", "now")
+        assertThat(Advice.run(cluster, "push", name, parts.getFirst(), "--as-of", cluster.cut(name))
                         .stderr())
                 .contains("lack part 2/2");
         assertThat(cluster.tarn("push", name, parts.getFirst(), parts.getLast(), "--as-of", cut)
@@ -205,13 +205,13 @@ class BackupIT {
                 .isEqualTo(1);
         assertThat(rows("carried")).containsOnlyKeys("other");
 
-        cluster.tarn("push", "carried", night, "--as-of", "now");
+        cluster.tarn("push", "carried", night, "--as-of", cluster.cut("carried"));
         assertThat(Exports.rows(cluster, "carried", "--batch", "2")).hasSize(1);
         backUpAndRestore("carried");
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
         assertThat(rows("carried")).containsOnlyKeys("other");
         // No push has had the items, so the next may lack them too.
-        cluster.tarn("push", "carried", night, "--as-of", "now", "--confirm=hidden-writes");
+        cluster.tarn("push", "carried", night, "--as-of", cluster.cut("carried"), "--confirm=hidden-writes");
     }
 
     /** S470: an export writes several partitions at once, so these keys' pieces lie among each other. */
@@ -298,7 +298,7 @@ class BackupIT {
         assertThat(rows("resent").get("k").get("a").asInt())
                 .as("the write that was sent again")
                 .isEqualTo(2);
-        cluster.tarn("push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now");
+        cluster.tarn("push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of", cluster.cut("resent"));
         write("resent", other);
         assertThat(rows("resent")).containsKey("other");
     }
@@ -317,7 +317,7 @@ class BackupIT {
         // This one still lacks the 100, though that lies below its end.
         cluster.tarn("export", "once", path("second.backup"));
         add.accept(1000);
-        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now");
+        cluster.tarn("push", "once", path("second.backup"), "--as-of", cluster.cut("once"));
         assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(11);
 
         IntStream.of(1, 10, 100, 100, 1000).forEach(add);
@@ -342,7 +342,12 @@ class BackupIT {
         assertThat(cluster.run("export", "counted", path("batch.jsonl"), "--batch", "1")
                         .stderr())
                 .contains("restored a backup");
-        assertThat(cluster.run("push", "counted", file("one.jsonl", "{'id':'k0','a':2}"), "--as-of", "now")
+        assertThat(cluster.run(
+                                "push",
+                                "counted",
+                                file("one.jsonl", "{'id':'k0','a':2}"),
+                                "--as-of",
+                                cluster.cut("counted"))
                         .stderr())
                 .contains("The push has 1 keys, but version 1 has 200.");
     }
@@ -371,7 +376,7 @@ class BackupIT {
         cluster.tarn("push", "respelt", path("mixed.backup"));
         assertThat(cluster.run("get", "respelt", "60000").stderr()).contains("may have a row from release 0.1.0");
         cluster.tarn("export", "respelt", path("respelt.avro"));
-        cluster.tarn("push", "respelt", path("respelt.avro"), "--as-of=now");
+        cluster.tarn("push", "respelt", path("respelt.avro"), "--as-of", cluster.cut("respelt"));
         assertThat(cluster.tarn("get", "respelt", "60000", "1").get("values")).hasToString("[{\"a\":1},null]");
     }
 
@@ -435,7 +440,7 @@ class BackupIT {
                         .orElseThrow()
                         .getEventsFromMs())
                 .isEqualTo(midnight.toEpochMilli());
-        CommandResult older = cluster.run("push", "dated", night, "--as-of", "10m");
+        CommandResult older = cluster.run("push", "dated", night, "--as-of", TestCluster.ago(Duration.ofMinutes(10)));
         assertThat(older.exitCode()).as(older.toString()).isEqualTo(1);
         assertThat(older.stderr()).contains("before version 1");
     }
@@ -453,7 +458,8 @@ class BackupIT {
                 "--patch",
                 "--delete-if=gone",
                 "--as-of=" + hoursAgo.apply(2));
-        cluster.tarn("push", "noted", file("cut.jsonl", "{'id':'cut','a':0}"), "--patch", "--as-of=now");
+        cluster.tarn(
+                "push", "noted", file("cut.jsonl", "{'id':'cut','a':0}"), "--patch", "--as-of", cluster.cut("noted"));
 
         backUpAndRestore("noted");
         cluster.tarn("dataset", "grow", "noted", "--partitions=2");
@@ -486,8 +492,19 @@ class BackupIT {
     @Test
     void anEventThatAPatchHadCountedDoesNotCountOverItsExport() throws IOException {
         create("late-event", schema(ID, A));
-        cluster.tarn("push", "late-event", file("night.jsonl", "{'id':'k','a':10}"), "--as-of=4h");
-        cluster.tarn("push", "late-event", file("hour.jsonl", "{'id':'k','a':11}"), "--patch", "--as-of=1h");
+        cluster.tarn(
+                "push",
+                "late-event",
+                file("night.jsonl", "{'id':'k','a':10}"),
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(4)));
+        cluster.tarn(
+                "push",
+                "late-event",
+                file("hour.jsonl", "{'id':'k','a':11}"),
+                "--patch",
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(1)));
         String cut = cluster.tarn("cut", "late-event").get("cut").asText();
         cluster.tarn("export", "late-event", path("late.backup"));
         cluster.tarn("export", "late-event", path("late.avro"));
@@ -510,7 +527,7 @@ class BackupIT {
         write("lines", RecordWrite.put("k", Map.of("a", 2)));
         cluster.tarn("export", "lines", path("lines.jsonl"));
 
-        cluster.tarn("push", "lines", path("lines.jsonl"), "--as-of", "now");
+        cluster.tarn("push", "lines", path("lines.jsonl"), "--as-of", cluster.cut("lines"));
 
         Dataset restored = TarnClient.await(client.admin().describe("lines"));
         assertThat(States.currentVersion(restored).getNumber()).isEqualTo(2);
@@ -522,7 +539,12 @@ class BackupIT {
     void anAdditionThatAnExportHasCountsOnceOrThePushIsRefused() throws IOException {
         RecordWrite one = RecordWrite.add("k", Map.of("a", 1));
         create("summed", schema(ID, A));
-        cluster.tarn("push", "summed", file("night.jsonl", "{'id':'k','a':0}"), "--as-of", "1h");
+        cluster.tarn(
+                "push",
+                "summed",
+                file("night.jsonl", "{'id':'k','a':0}"),
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(1)));
         String cut = cluster.tarn("cut", "summed").get("cut").asText();
         write("summed", one);
         cluster.tarn("export", "summed", path("summed.avro"));
@@ -561,7 +583,12 @@ class BackupIT {
 
         cluster.tarn("push", "slow-copy", path("slow.avro"));
 
-        assertThat(cluster.run("push", "slow-copy", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", "30m")
+        assertThat(cluster.run(
+                                "push",
+                                "slow-copy",
+                                file("night.jsonl", "{'id':'k','a':1}"),
+                                "--as-of",
+                                TestCluster.ago(Duration.ofMinutes(30)))
                         .stderr())
                 .contains("before version 1");
     }
@@ -569,7 +596,12 @@ class BackupIT {
     @Test
     void aCompressedBackupTakesNoRewind() throws IOException {
         create("packed", schema(ID, A), "--rewind", "6h");
-        cluster.tarn("push", "packed", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", "1h");
+        cluster.tarn(
+                "push",
+                "packed",
+                file("night.jsonl", "{'id':'k','a':1}"),
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(1)));
         cluster.tarn("export", "packed", path("packed.backup"));
         try (var packed = new GZIPOutputStream(Files.newOutputStream(dir.resolve("packed.backup.gz")))) {
             Files.copy(dir.resolve("packed.backup"), packed);

@@ -36,7 +36,7 @@ class BackupIdsIT {
         assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':11}");
         assertThat(cluster.tarn("explain", "ids-restored", "k").toString()).contains("repeat");
 
-        Advice.follow(cluster, "push", "ids-restored", backup, "--as-of=now");
+        Advice.follow(cluster, "push", "ids-restored", backup, "--as-of", cluster.cut("ids-restored"));
         add("ids-restored", 1);
         assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':1}");
     }

@@ -36,7 +36,7 @@ class ExportsIT {
     @Test
     void aBatchIsPushedAsOfItsOwnTime() throws IOException {
         String name = create("dated-batch");
-        cluster.tarn("push", name, file(1, "a", "b"), "--as-of=1h");
+        cluster.tarn("push", name, file(1, "a", "b"), "--as-of", TestCluster.ago(Duration.ofHours(1)));
         cluster.tarn("write", name, file(2, "a"));
         String batch = export(name, "batch.avro", "--batch=1");
         String time = Instant.ofEpochMilli(States.currentVersion(describe(name)).getAsOfMs())
@@ -58,10 +58,10 @@ class ExportsIT {
     @Test
     void aMergedPatchExportsOnlyItsRows() throws IOException {
         String name = create("merged-batch");
-        cluster.tarn("push", name, file(1, "a", "b", "c"), "--as-of=3h");
+        cluster.tarn("push", name, file(1, "a", "b", "c"), "--as-of", TestCluster.ago(Duration.ofHours(3)));
         cluster.tarn("write", name, file(5, "c"));
-        cluster.tarn("push", name, file(2, "a"), "--patch", "--as-of=2h");
-        cluster.tarn("push", name, file(2, "b"), "--patch", "--as-of=1h");
+        cluster.tarn("push", name, file(2, "a"), "--patch", "--as-of", TestCluster.ago(Duration.ofHours(2)));
+        cluster.tarn("push", name, file(2, "b"), "--patch", "--as-of", TestCluster.ago(Duration.ofHours(1)));
         cluster.tarn("dataset", "set", name, "--checkpoint=4s");
         await().atMost(PATIENCE)
                 .until(() -> States.currentVersion(describe(name)).getPatchesCount() == 1);

@@ -31,7 +31,7 @@ class RemadeDatasetsIT extends FedDataset {
         tarn(ingest("--add n"));
         tarn("export NAME " + backup);
         send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now " + file("batch.csv", "id,n,at\n1,11,\n"));
+        tarn("push NAME --as-of " + cluster.cut(name) + " " + file("batch.csv", "id,n,at\n1,11,\n"));
         send(0, 1, "{'n':100}");
         String service = ingest("--add n --replay-from 2");
         tarn(service);
@@ -58,7 +58,7 @@ class RemadeDatasetsIT extends FedDataset {
         tarn(ingest("--add n " + ownGroup()));
         tarn("export NAME " + backup);
         send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now " + file("batch.csv", "id,n,at\n1,11,\n"));
+        tarn("push NAME --as-of " + cluster.cut(name) + " " + file("batch.csv", "id,n,at\n1,11,\n"));
         send(0, 1, "{'n':100}");
         String service = ingest("--add n --replay-from 2 " + ownGroup());
         tarn(service);

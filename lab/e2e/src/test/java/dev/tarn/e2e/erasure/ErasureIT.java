@@ -220,9 +220,15 @@ class ErasureIT {
                         IntStream.range(0, 500).mapToObj(i -> (i % 2 == 0 ? "gone-" : "other-") + i))
                 .map(id -> "{'id':'%s','t':2,'n':2,'text':'%s'}".formatted(id, text(id)))
                 .toArray(String[]::new));
-        Advice.follow(cluster, "push", "people", wordy, "--as-of=now", "--compress");
+        Advice.follow(cluster, "push", "people", wordy, "--as-of", cluster.cut("people"), "--compress");
         Advice.follow(
-                cluster, "push", "people", file(row("gone-patched", 3), row("patched", 3)), "--as-of=now", "--patch");
+                cluster,
+                "push",
+                "people",
+                file(row("gone-patched", 3), row("patched", 3)),
+                "--as-of",
+                cluster.cut("people"),
+                "--patch");
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
@@ -304,7 +310,7 @@ class ErasureIT {
                                 .orElseThrow());
         assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":11},null,null]");
 
-        Advice.follow(cluster, "push", "people", wordy, "--as-of=now", "--compress");
+        Advice.follow(cluster, "push", "people", wordy, "--as-of", cluster.cut("people"), "--compress");
         assertThat(ClusterFiles.with(cluster, "of gone-")).isEmpty();
     }
 

@@ -133,8 +133,8 @@ class ErasureModelIT {
     private void take(Step step) throws Exception {
         switch (step) {
             case ERASE -> erase(pick(KEYS));
-            case PUSH -> load(KEYS, "push", "--as-of=now");
-            case PATCH -> load(someKeys(), "push", "--as-of=now", "--patch");
+            case PUSH -> load(KEYS, "push", "--as-of=" + cluster.cut("members"));
+            case PATCH -> load(someKeys(), "push", "--as-of=" + cluster.cut("members"), "--patch");
             case MERGE -> merge();
             case WRITE -> load(someKeys(), "write");
             case ADD -> {
@@ -147,13 +147,13 @@ class ErasureModelIT {
             case LOAD_AN_EXPORT -> {
                 Export export = pick(exports);
                 if (export.isBackup() || random.nextBoolean()) {
-                    load(export, "push", "--as-of=now");
+                    load(export, "push", "--as-of=" + cluster.cut("members"));
                 } else {
                     load(export, "write", "--replace");
                 }
             }
             case ROLL_BACK -> {
-                cluster.tarn("push", "members", file(KEYS), "--as-of=now");
+                cluster.tarn("push", "members", file(KEYS), "--as-of", cluster.cut("members"));
                 take(Step.ERASE);
                 cluster.tarn("rollback", "members");
             }
@@ -188,7 +188,8 @@ class ErasureModelIT {
         String key = pick(List.copyOf(rows.keySet()));
         Path badValue = Files.writeString(dir.resolve("bad.csv"), "id,n,text\n%s,%1$s,%s\n".formatted(key, text(key)));
         for (String input : List.of(file(List.of(key, key)), badValue.toString())) {
-            assertThatThrownBy(() -> Advice.follow(cluster, "push", "members", input, "--as-of=now"))
+            assertThatThrownBy(
+                            () -> Advice.follow(cluster, "push", "members", input, "--as-of", cluster.cut("members")))
                     .hasMessageContaining(key);
         }
         erase(key);
@@ -198,7 +199,14 @@ class ErasureModelIT {
     private void tryWrongBackup() {
         TarnClient.await(client.admin().erasures("items").erase(KEYS, new Session()));
         String backup = dir.resolve("items.backup").toString();
-        Advice.follow(cluster, "push", "members", backup, pick(List.of("--hold", "--canary=east")), "--as-of=now");
+        Advice.follow(
+                cluster,
+                "push",
+                "members",
+                backup,
+                pick(List.of("--hold", "--canary=east")),
+                "--as-of",
+                cluster.cut("members"));
         cluster.tarn("abort", "members");
     }
 

@@ -183,7 +183,7 @@ class ServerDiskIT {
     void aDatasetLargerThanMemoryIsReadFromTheDiskThroughOverwritesAndACrash() {
         Dataset dataset = create("dense", 2);
         int keys = 200;
-        PushJob job = await(PushJob.begin(client, "dense", AsOf.NOW, 0));
+        PushJob job = await(PushJob.begin(client, "dense", AsOf.parse(cluster.cut("dense")), 0));
         TaskWriter task = job.newTask(8 << 20);
         IntStream.range(0, keys).forEach(i -> task.put(key(i), large(i)));
         await(job.commit(List.of(await(task.finish()))));
@@ -210,7 +210,7 @@ class ServerDiskIT {
     void aPushThatNoRegionHasRoomForIsAbortedAndDeleted() {
         Dataset dataset = create("huge", 2);
         assertThatThrownBy(() -> {
-                    PushJob job = await(PushJob.begin(client, "huge", AsOf.NOW, 0));
+                    PushJob job = await(PushJob.begin(client, "huge", AsOf.parse(cluster.cut("huge")), 0));
                     TaskWriter task = job.newTask(8 << 20);
                     IntStream.range(0, (int) (DISK_BYTES / LARGE_BYTES)).forEach(i -> task.put(key(i), large(i)));
                     await(job.commit(List.of(await(task.finish()))));
@@ -229,7 +229,7 @@ class ServerDiskIT {
         Dataset dataset = await(client.admin().addSchema("placed", """
                 {"type": "record", "name": "R", "fields": [{"name": "member", "type": "long"},
                   {"name": "item", "type": "long"}, {"name": "v", "type": "bytes"}]}"""));
-        PushJob job = await(PushJob.begin(client, "placed", AsOf.NOW, 0));
+        PushJob job = await(PushJob.begin(client, "placed", AsOf.parse(cluster.cut("placed")), 0));
         TaskWriter task = job.newTask(8 << 20);
         // Two thirds of the disk: it would fit, but no second version beside it.
         for (int item = 0; item < DISK_BYTES * 2 / 3 / LARGE_BYTES; item++) {
@@ -393,7 +393,7 @@ class ServerDiskIT {
     }
 
     private static void push(String dataset, String value) {
-        PushJob job = await(PushJob.begin(client, dataset, AsOf.NOW, 0));
+        PushJob job = await(PushJob.begin(client, dataset, AsOf.parse(cluster.cut(dataset)), 0));
         TaskWriter task = job.newTask(8 << 20);
         IntStream.range(0, KEYS).forEach(i -> task.put(key(i), bytes(value)));
         await(job.commit(List.of(await(task.finish()))));

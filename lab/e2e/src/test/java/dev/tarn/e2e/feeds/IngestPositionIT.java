@@ -188,7 +188,8 @@ class IngestPositionIT {
         create("position-rewound");
         send(0, "{'n':1}", "{'n':10}");
         cluster.tarn(ingest("--add", "n", "--once"));
-        cluster.tarn("push", name, file("night.jsonl", "{\"id\":\"ann\",\"n\":1,\"s\":null}"), "--as-of", "now");
+        cluster.tarn(
+                "push", name, file("night.jsonl", "{\"id\":\"ann\",\"n\":1,\"s\":null}"), "--as-of", cluster.cut(name));
         move(new OffsetAndMetadata(1));
         cluster.tarn(ingest("--add", "n", "--once"));
         assertSum(11);

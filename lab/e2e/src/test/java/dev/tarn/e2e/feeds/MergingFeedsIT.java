@@ -73,7 +73,12 @@ class MergingFeedsIT {
     @Test
     void writeAddsAndAppendsEachEventOnceOnTopOfThePush() throws Exception {
         create("merge-file");
-        cluster.tarn("push", name, file("night.csv", "id,views,recent,seen\n1,100,[7],\n2,5,,\n"), "--as-of", "1h");
+        cluster.tarn(
+                "push",
+                name,
+                file("night.csv", "id,views,recent,seen\n1,100,[7],\n2,5,,\n"),
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(1)));
         String now = Instant.now().toString();
         String events = file("events.csv", """
                 event,time,id,views,recent
@@ -143,7 +148,7 @@ class MergingFeedsIT {
         cluster.tarn("write", name, file("first.csv", "id,views\n1,1\n"), "--replace");
         String export = dir.resolve("export.jsonl").toString();
         cluster.tarn("export", name, export);
-        cluster.tarn("push", name, export, "--as-of", "now");
+        cluster.tarn("push", name, export, "--as-of", cluster.cut(name));
         String events = "id,views,time\n" + ("1,1," + Instant.now().plusSeconds(60) + "\n").repeat(5_000)
                 + "1,1,2020-01-01T00:00:00Z\n";
         assertThat(cluster.run("write", name, file("late.csv", events), "--add", "views", "--at", "time")

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.e2e.support.GatewayFixture;
 import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,11 +56,11 @@ class HttpIT {
     void partialUpdatesFollowCutsRollbacksAndDeletes() throws IOException {
         String name = "http-set";
         tarn.createMembers(name);
-        push(name, "now", "{'member_id':1,'connections':1,'embedding':[1]}");
+        push(name, "{'member_id':1,'connections':1,'embedding':[1]}");
         String session = tarn.write(name, "{'key':1,'set':{'connections':2}}", "{'key':2,'set':{'connections':2}}");
         assertThat(tarn.values(name, session, "[1,2]")).isEqualTo(json("[{'connections':2,'embedding':[1.0]},null]"));
 
-        push(name, "now", "{'member_id':1,'connections':3,'embedding':[3]}");
+        push(name, "{'member_id':1,'connections':3,'embedding':[3]}");
         session = tarn.write(name, "{'key':1,'set':{'embedding':[4]}}", "{'key':2,'set':{'embedding':[]}}");
         assertThat(tarn.values(name, session, "[1,2]")).isEqualTo(json("[{'connections':3,'embedding':[4.0]},null]"));
 
@@ -77,7 +78,6 @@ class HttpIT {
         tarn.createMembers(name);
         push(
                 name,
-                "now",
                 "{'member_id':1,'connections':1,'embedding':[3,4]}",
                 "{'member_id':2,'connections':2,'embedding':[0,0]}");
         String session = tarn.write(
@@ -109,7 +109,7 @@ class HttpIT {
         String set = "{'key':2,'set':{'tier':'pro'}}";
         tarn.post("east", name + "/write", "{'writes':[" + set + "]}").assertRefused(400, "'tier'");
 
-        tarn.cluster.tarn("push", name, avroFileWithTier().toString(), "--as-of", "1h");
+        tarn.cluster.tarn("push", name, avroFileWithTier().toString(), "--as-of", TestCluster.ago(Duration.ofHours(1)));
         assertThat(tarn.values(name, session, "[1]")).isEqualTo(json("[{'connections':1,'embedding':[],'tier':null}]"));
         assertThat(tarn.values(name, tarn.write(name, set), "[2]"))
                 .isEqualTo(json("[{'connections':2,'embedding':[2.0],'tier':'pro'}]"));
@@ -129,11 +129,7 @@ class HttpIT {
     void aStreamedWriteExpiresAndNoOlderValueComesBack() throws IOException {
         String name = "http-ttl";
         tarn.createMembers(name, "--ttl", "5s");
-        push(
-                name,
-                "now",
-                "{'member_id':1,'connections':1,'embedding':[]}",
-                "{'member_id':2,'connections':2,'embedding':[]}");
+        push(name, "{'member_id':1,'connections':1,'embedding':[]}", "{'member_id':2,'connections':2,'embedding':[]}");
         String session = tarn.write(name, "{'key':1,'value':{'connections':9,'embedding':[]}}");
         await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
             JsonNode value = tarn.values(name, session, "[1]").get(0);
@@ -184,9 +180,9 @@ class HttpIT {
         return file;
     }
 
-    private void push(String dataset, String asOf, String... rows) throws IOException {
+    private void push(String dataset, String... rows) throws IOException {
         Path file = Files.writeString(
                 dir.resolve("rows.jsonl"), String.join("\n", rows).replace('\'', '"'));
-        tarn.cluster.tarn("push", dataset, file.toString(), "--as-of", asOf);
+        tarn.cluster.tarn("push", dataset, file.toString(), "--as-of", tarn.cluster.cut(dataset));
     }
 }

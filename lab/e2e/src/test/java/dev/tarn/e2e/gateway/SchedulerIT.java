@@ -34,13 +34,13 @@ class SchedulerIT {
         cluster.tarn("dataset", "create", "runs", "--key", "id", "--partitions", "1");
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             PushOptions monday = PushOptions.DEFAULT.withRun("monday");
-            PushJob stalled = await(PushJob.begin(client, "runs", AsOf.NOW, 0, monday));
+            PushJob stalled = await(PushJob.begin(client, "runs", AsOf.DEFAULT, 0, monday));
 
             JsonNode held = push("runs", 1, "--id", "monday", "--hold");
 
             assertThat(await(stalled.whenStopped())).hasMessageContaining("started again");
             assertThat(push("runs", 2, "--id", "monday", "--hold")).isEqualTo(held);
-            assertThatThrownBy(() -> await(PushJob.begin(client, "runs", AsOf.NOW, 0, monday)))
+            assertThatThrownBy(() -> await(PushJob.begin(client, "runs", AsOf.DEFAULT, 0, monday)))
                     .hasMessageContaining("pushed already");
         }
         cluster.tarn("activate", "runs");

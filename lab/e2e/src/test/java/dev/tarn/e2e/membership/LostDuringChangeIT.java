@@ -20,6 +20,7 @@ import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.status.Overview;
+import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +119,7 @@ class LostDuringChangeIT {
                     .containsExactlyInAnyOrder("east-log-2", "central-log-2", "west-log-2");
             Path rows = Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n");
             cluster.tarn.tarn("dataset", "create", "late", "--key", "id", "--partitions", "2");
-            cluster.tarn.tarn("push", "late", rows.toString(), "--as-of", "1s");
+            cluster.tarn.tarn("push", "late", rows.toString(), "--as-of", TestCluster.ago(Duration.ofSeconds(1)));
             assertThat(cluster.tarn.tarn("get", "late", "1").toString()).contains("\"a\"");
         }
     }

@@ -15,7 +15,6 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SetDrained;
@@ -177,7 +176,7 @@ class MembershipIT {
     void aPushThatTheLogHasNoRoomForIsRefused() {
         var begin = BeginPush.newBuilder()
                 .setPushId(client.admin().newId())
-                .setNow(Nothing.getDefaultInstance())
+                .setTimeMs(System.currentTimeMillis())
                 .setExpectedBytes(Long.MAX_VALUE / 2);
         assertThatThrownBy(client.admin().beginPush("rows", begin.build())::join)
                 .hasMessageContaining("but the log has room for");

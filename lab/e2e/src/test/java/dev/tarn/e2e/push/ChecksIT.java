@@ -161,9 +161,9 @@ class ChecksIT {
         cluster.tarn("push", name, whole);
         cluster.tarn("export", name, backup);
         cluster.tarn("restore", name, backup, "--confirm");
-        assertRefused(cluster.run("push", name, cut, "--as-of", "now"), "--confirm=open-line");
-        cluster.tarn("push", name, whole, "--patch", "--as-of", "now");
-        assertRefused(cluster.run("push", name, cut, "--patch", "--as-of", "now"), "--confirm=open-line");
+        assertRefused(cluster.run("push", name, cut, "--as-of", cluster.cut(name)), "--confirm=open-line");
+        cluster.tarn("push", name, whole, "--patch", "--as-of", cluster.cut(name));
+        assertRefused(cluster.run("push", name, cut, "--patch", "--as-of", cluster.cut(name)), "--confirm=open-line");
     }
 
     /** A job's output, whose part 1 was empty. */

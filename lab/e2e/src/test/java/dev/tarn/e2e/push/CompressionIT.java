@@ -175,7 +175,7 @@ class CompressionIT {
     private JsonNode push(String name, List<@Nullable ObjectNode> rows, String... options) throws IOException {
         Path file = Files.write(
                 dir.resolve("rows.jsonl"), rows.stream().map(String::valueOf).toList());
-        List<String> args = new ArrayList<>(List.of("push", name, file.toString(), "--as-of=now"));
+        List<String> args = new ArrayList<>(List.of("push", name, file.toString(), "--as-of", cluster.cut(name)));
         args.addAll(List.of(options));
         return cluster.tarn(args.toArray(String[]::new));
     }

@@ -10,6 +10,7 @@ import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -33,13 +34,13 @@ class PeopleYouMayKnowIT {
         ExpectedRows nobody = night1.then(night2).then(updates).allAbsent();
 
         cluster.tarn("dataset", "create", DATASET, "--key", "member_id", "--partitions", "4");
-        assertThat(push(cluster, "night-1", "2h").get("keys").asInt()).isEqualTo(37_139);
+        assertThat(push(cluster, "night-1", 2).get("keys").asInt()).isEqualTo(37_139);
         nobody.then(night1).assertInEveryRegion(cluster, DATASET, 1);
 
         cluster.tarn("write", DATASET, updatesFile.toString());
         nobody.then(night1).then(updates).awaitInEveryRegion(cluster, DATASET, 1);
 
-        assertThat(push(cluster, "night-2", "1h").get("keys").asInt()).isEqualTo(37_700);
+        assertThat(push(cluster, "night-2", 1).get("keys").asInt()).isEqualTo(37_700);
         nobody.then(night2).then(updates).assertInEveryRegion(cluster, DATASET, 2);
 
         assertThat(cluster.tarn("rollback", DATASET).get("version").asInt()).isEqualTo(3);
@@ -47,7 +48,12 @@ class PeopleYouMayKnowIT {
         cluster.tarn("verify", DATASET);
     }
 
-    private static JsonNode push(TestCluster cluster, String night, String age) {
-        return cluster.tarn("push", DATASET, SAMPLES.resolve(night).toString(), "--as-of", age);
+    private static JsonNode push(TestCluster cluster, String night, int hoursAgo) {
+        return cluster.tarn(
+                "push",
+                DATASET,
+                SAMPLES.resolve(night).toString(),
+                "--as-of",
+                TestCluster.ago(Duration.ofHours(hoursAgo)));
     }
 }

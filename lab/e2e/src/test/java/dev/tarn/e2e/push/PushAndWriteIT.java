@@ -104,17 +104,19 @@ class PushAndWriteIT {
         assertFails(cluster.run("push", name, night), "time up to which the data is complete", "`now` hides");
 
         cluster.tarn("push", name, night, "--as-of", before);
-        assertFails(cluster.run("push", name, night, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        assertFails(
+                cluster.run("push", name, night, "--as-of", cluster.cut(name)), "lacks column 'trust'", "--confirm");
         String json = file("night.jsonl", "{'id':1,'n':1}");
-        assertFails(cluster.run("push", name, json, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        assertFails(cluster.run("push", name, json, "--as-of", cluster.cut(name)), "lacks column 'trust'", "--confirm");
         String export = dir.resolve("rows.avro").toString();
         cluster.tarn("export", name, export);
-        cluster.tarn("push", name, export, "--as-of", "now");
-        assertFails(cluster.run("push", name, night, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        cluster.tarn("push", name, export, "--as-of", cluster.cut(name));
+        assertFails(
+                cluster.run("push", name, night, "--as-of", cluster.cut(name)), "lacks column 'trust'", "--confirm");
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'trust':5,'gone':null}");
 
-        Advice.follow(cluster, "push", name, night, "--as-of", "now");
-        cluster.tarn("push", name, night, "--as-of", "now", "--confirm=hidden-writes");
+        Advice.follow(cluster, "push", name, night, "--as-of", cluster.cut(name));
+        cluster.tarn("push", name, night, "--as-of", cluster.cut(name), "--confirm=hidden-writes");
     }
 
     @Test
@@ -161,7 +163,7 @@ class PushAndWriteIT {
         String rows = file("rows.csv", "id,n\n1,1\n2,2\n");
         assertFails(cluster.run("push", name, rows), "--as-of");
 
-        JsonNode held = cluster.tarn("push", name, rows, "--as-of", "1h", "--hold");
+        JsonNode held = cluster.tarn("push", name, rows, "--as-of", TestCluster.ago(Duration.ofHours(1)), "--hold");
         String push = held.get("push").asText();
         assertThat(held.get("version").isNull()).isTrue();
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':-1}");
@@ -196,7 +198,8 @@ class PushAndWriteIT {
         cluster.tarn("push", "push-bytes", opaqueRow("pushed", value));
         cluster.tarn("write", "push-bytes", opaqueRow("streamed", value));
         String tooLarge = opaqueRow("more", new byte[Limits.VALUE_BYTES + 1]);
-        assertFails(cluster.run("push", "push-bytes", tooLarge, "--as-of", "now"), "line 1", "limit");
+        assertFails(
+                cluster.run("push", "push-bytes", tooLarge, "--as-of", cluster.cut("push-bytes")), "line 1", "limit");
 
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             RawDataset dataset = client.raw("push-bytes");

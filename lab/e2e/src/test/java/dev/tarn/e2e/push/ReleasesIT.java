@@ -70,7 +70,8 @@ class ReleasesIT {
                         .filter(row -> row.get("name").asText().equals(name)))
                 .singleElement()
                 .satisfies(row -> assertThat(row.get("keys").asInt()).isEqualTo(1_000));
-        assertThat(cluster.run("push", name, rows("tiny"), "--as-of=now").stderr())
+        assertThat(cluster.run("push", name, rows("tiny"), "--as-of", cluster.cut(name))
+                        .stderr())
                 .contains("1000 streamed", "--confirm");
         assertThat(read(east, ReadOptions.in(session))).isEqualTo("0: streamed streamed");
         push("tiny", "--confirm=key-count@0", "--confirm=hidden-writes");
@@ -125,7 +126,7 @@ class ReleasesIT {
         push("old");
         Path rows = Files.writeString(
                 temp.resolve("wider.jsonl"), "{\"id\":1,\"text\":\"a\",\"n\":7}\n{\"id\":2,\"text\":\"b\",\"n\":8}\n");
-        String id = cluster.tarn("push", name, rows.toString(), "--as-of=now", "--hold", "--compress")
+        String id = cluster.tarn("push", name, rows.toString(), "--as-of", cluster.cut(name), "--hold", "--compress")
                 .get("push")
                 .asText();
         assertThat(cluster.tarn("get", name, "1", "--push", id).get("values"))
@@ -164,7 +165,7 @@ class ReleasesIT {
     }
 
     private JsonNode push(String text, String... options) throws IOException {
-        return cluster.tarn(with(options, "push", name, rows(text), "--as-of=now"));
+        return cluster.tarn(with(options, "push", name, rows(text), "--as-of", cluster.cut(name)));
     }
 
     private String rows(String text) throws IOException {

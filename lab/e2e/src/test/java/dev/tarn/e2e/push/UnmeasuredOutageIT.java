@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -47,10 +48,12 @@ class UnmeasuredOutageIT {
             // By the pusher's clock that write came after this time, and by the log's before it.
             String between = Instant.now().plusSeconds(30).toString();
             assertThat(push(cluster, "+40s", between).stderr()).contains("s behind this machine's", "tarn cut");
-            assertThat(push(cluster, "-40s", "5m").stderr()).contains("s ahead of this machine's");
+            assertThat(push(cluster, "-40s", TestCluster.ago(Duration.ofMinutes(5)))
+                            .stderr())
+                    .contains("s ahead of this machine's");
             assertThat(Exports.rows(cluster, "d")).containsExactly("{'id':1,'n':2}");
 
-            cluster.tarn("push", "d", row(0), "--as-of=5m");
+            cluster.tarn("push", "d", row(0), "--as-of", TestCluster.ago(Duration.ofMinutes(5)));
             String cut = cluster.tarn("cut", "d").get("cut").asText();
             assertThat(push(cluster, "+40s", cut).exitCode()).isZero();
             assertThat(Exports.rows(cluster, "d")).containsExactly("{'id':1,'n':0}");

@@ -447,7 +447,9 @@ class EmbeddedIT {
                         .map(key ->
                                 "{\"id\":%d,\"n\":%d,\"text\":\"%s\"}\n".formatted(key, first + key, "ab".repeat(200)))
                         .collect(Collectors.joining()));
-        return cluster.tarn(Stream.concat(Stream.of("push", name, file.toString(), "--as-of", "now"), Stream.of(flags))
+        return cluster.tarn(Stream.concat(
+                                Stream.of("push", name, file.toString(), "--as-of", cluster.cut(name)),
+                                Stream.of(flags))
                         .toArray(String[]::new))
                 .path("version")
                 .asLong();

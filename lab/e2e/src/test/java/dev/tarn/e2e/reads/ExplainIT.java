@@ -19,7 +19,9 @@ class ExplainIT {
         // A canary needs another region.
         cluster = TestCluster.shared();
         run("", "dataset create told --key id --partitions 2 --order-by seen");
-        String push = run("{'id':1,'seen':5,'views':100}\n{'id':2,'seen':5,'views':7}", "push told - --as-of 1h")
+        String push = run(
+                        "{'id':1,'seen':5,'views':100}\n{'id':2,'seen':5,'views':7}",
+                        "push told - --as-of " + TestCluster.ago(Duration.ofHours(1)))
                 .get("push")
                 .asText();
         Instant began = Instant.now().minusSeconds(60);
@@ -49,7 +51,9 @@ class ExplainIT {
                 .contains("key 1 is {\"seen\":5,\"views\":102}", push, "1 applied, 1 repeat, 1 late, 1 in push");
         assertThat(cluster.run("explain", "told", "3").stdout()).contains("is absent", "has no such key", "none");
 
-        run("{'id':1,'seen':9,'views':500}\n{'id':2,'seen':9,'views':1}", "push told - --as-of now --canary west");
+        run(
+                "{'id':1,'seen':9,'views':500}\n{'id':2,'seen':9,'views':1}",
+                "push told - --canary west --as-of " + cluster.cut("told"));
         assertThat(run("", "explain told 1 --region west").get("writes")).isEmpty();
         assertThat(run("", "explain told 1 --region east").get("writes")).hasSize(4);
     }

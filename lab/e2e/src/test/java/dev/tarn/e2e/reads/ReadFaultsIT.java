@@ -75,7 +75,7 @@ class ReadFaultsIT {
     }
 
     private static void push(String dataset, int keys, int valueBytes, char letter) {
-        PushJob job = await(PushJob.begin(client, dataset, AsOf.NOW, 0));
+        PushJob job = await(PushJob.begin(client, dataset, AsOf.parse(cluster.cut(dataset)), 0));
         TaskWriter task = job.newTask(32 << 20);
         byte[] value = new byte[valueBytes];
         Arrays.fill(value, (byte) letter);

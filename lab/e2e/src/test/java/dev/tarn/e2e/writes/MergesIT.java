@@ -54,7 +54,7 @@ class MergesIT {
     @Test
     void eachEventCountsOnceThroughAPushAndARollback() throws IOException {
         create("counts");
-        push("1h", 1000);
+        push(TestCluster.ago(Duration.ofHours(1)), 1000);
         for (TarnClient region : List.of(east, west)) {
             write(region, Collections.nCopies(100, RecordWrite.add(1, Map.of("views", 1))));
         }
@@ -90,7 +90,7 @@ class MergesIT {
     @Test
     void anOlderEventNeverOverwritesANewerOne() throws IOException {
         create("ordered", "--order-by=time", "--checkpoint=6s");
-        push("now", 1000);
+        push(cluster.cut(name), 1000);
         write(east, List.of(put(1, 99, 1), put(2, 20, 2), put(2, 10, 3), RecordWrite.delete(3, 50), put(3, 40, 4)));
         assertThat(List.of(read(1), read(2), read(3))).containsExactly("1000 [1, 2]", "2 []", "absent");
 

@@ -65,7 +65,15 @@ class PatchesAndGroupsIT {
                 "{'writes':[{'key':1,'add':{'n':100}},{'key':2,'value':{'n':7}},{'key':3,'add':{'n':100}}]}");
 
         String fixes = file("{'id':1,'n':10,'gone':false}", "{'id':2,'gone':true}", "{'id':4,'n':40}");
-        String held = cluster.tarn("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of=now", "--hold")
+        String held = cluster.tarn(
+                        "push",
+                        "patched",
+                        fixes,
+                        "--patch",
+                        "--delete-if=gone",
+                        "--as-of",
+                        cluster.cut("patched"),
+                        "--hold")
                 .get("push")
                 .asText();
         post("datasets/patched/write", "{'writes':[{'key':1,'add':{'n':5}}]}");
@@ -97,12 +105,19 @@ class PatchesAndGroupsIT {
         cluster.tarn("rollback", "patched");
         awaitValues("{'keys':[1,2,3,4]}", "[{'n':106},{'n':7},{'n':103},null]");
 
-        cluster.tarn("push", "patched", file("{'id':3,'gone':true}"), "--patch", "--delete-if=gone", "--as-of=now");
+        cluster.tarn(
+                "push",
+                "patched",
+                file("{'id':3,'gone':true}"),
+                "--patch",
+                "--delete-if=gone",
+                "--as-of",
+                cluster.cut("patched"));
         awaitValues("{'keys':[1,3]}", "[{'n':106},null]");
         assertThat(cluster.run("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of", night)
                         .stderr())
                 .contains("taken before");
-        cluster.tarn("push", "patched", file("{'id':3,'n':0}"), "--as-of=now");
+        cluster.tarn("push", "patched", file("{'id':3,'n':0}"), "--as-of", cluster.cut("patched"));
         awaitValues("{'keys':[1,3]}", "[null,{'n':0}]");
     }
 
@@ -238,17 +253,24 @@ class PatchesAndGroupsIT {
                     cluster.local().nodes(node -> node.role() == Role.SERVER || node.role() == Role.CONTROLLER);
             for (int round = 1; round <= victims.size(); round++) {
                 String label = "m" + round;
-                cluster.tarn("push", "left", model(label), "--label", label, "--hold", "--as-of=now");
+                cluster.tarn("push", "left", model(label), "--label", label, "--hold", "--as-of", cluster.cut("left"));
                 assertThat(send("groups/towers/activate", "{'if_version':" + version() + "}")
                                 .body())
                         .contains("same label");
-                cluster.tarn("push", "right", model(label), "--label", label, "--hold", "--as-of=now");
+                cluster.tarn(
+                        "push", "right", model(label), "--label", label, "--hold", "--as-of", cluster.cut("right"));
                 cluster.tarn("write", "left", model(label), "--label", label);
                 var swap = CompletableFuture.runAsync(() -> cluster.tarn("activate", "towers", "--label", label));
                 cluster.local().kill(List.of(victims.get(round - 1)));
                 cluster.local().up();
                 swap.join();
-                cluster.tarn("push", "right", file("{'id':1,'model':'" + label + "'}"), "--patch", "--as-of=now");
+                cluster.tarn(
+                        "push",
+                        "right",
+                        file("{'id':1,'model':'" + label + "'}"),
+                        "--patch",
+                        "--as-of",
+                        cluster.cut("right"));
                 post("groups/towers/rollback", "{'if_version':" + version() + "}");
                 if (round % 2 == 0) {
                     cluster.tarn("rollback", "towers");

@@ -153,7 +153,7 @@ class SchemasIT {
                 .extracting(row -> row.get("a"))
                 .containsExactly(1, 2);
         cluster.tarn("dataset", "schema", "broken");
-        Advice.follow(cluster, "push", "broken", file("{'id':1,'a':3,'b':4}"), "--as-of", "now");
+        Advice.follow(cluster, "push", "broken", file("{'id':1,'a':3,'b':4}"), "--as-of", cluster.cut("broken"));
         assertThat(get("broken")).isEqualTo("{'a':3,'b':4}");
     }
 

@@ -192,7 +192,7 @@ class StreamBoundsIT {
         create(records());
         Path pushed = Files.writeString(dir.resolve("rows.jsonl"), """
                 {"id": 0, "a": "pushed", "b": "", "c": "", "d": "", "e": "", "n": 1000}""");
-        cluster.tarn("push", NAME, pushed.toString(), "--as-of=now");
+        cluster.tarn("push", NAME, pushed.toString(), "--as-of", cluster.cut(NAME));
         for (int round = 0; round < 30; round++) {
             write(1_000, i -> RecordWrite.set(i % 50, Map.of("b", "x".repeat(200))));
             write(1, _ -> RecordWrite.add(0, Map.of("n", 1)));

@@ -65,21 +65,23 @@ public final class RecordedPush {
         this.keys = keys;
     }
 
-    /** All stages, as of now. */
+    /** All stages, as of a cut that it takes first. */
     public static CompletableFuture<PushResult> run(TarnClient client, TrafficPlan plan, Loop loop, History history) {
         return begin(client, plan, loop, history, null).thenCompose(RecordedPush::finish);
     }
 
-    /** Without a moment, the push is as of now. */
+    /** Without a moment, the push is as of a cut that it takes first. */
     public static CompletableFuture<RecordedPush> begin(
             TarnClient client, TrafficPlan plan, Loop loop, History history, @Nullable Moment moment) {
         long startMs = loop.nowMs();
-        return PushJob.begin(client, plan.dataset(), moment == null ? AsOf.NOW : moment.asOf, 0)
+        CompletableFuture<Moment> known = moment != null
+                ? completedFuture(moment)
+                : FreshCut.take(client, plan.dataset()).thenApply(cut -> new Moment(cut, startMs, loop.nowMs()));
+        return known.thenCompose(cut -> PushJob.begin(client, plan.dataset(), cut.asOf, 0)
                 .thenApply(job -> {
-                    Moment cut = moment == null ? new Moment(AsOf.NOW, startMs, loop.nowMs()) : moment;
                     history.add(new Event.PushBegun(job.target().pushId(), plan.keys(), cut.earliestMs, cut.latestMs));
                     return new RecordedPush(job, loop, history, plan.keys());
-                });
+                }));
     }
 
     /** All stages after the first. */
