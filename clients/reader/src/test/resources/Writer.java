@@ -9,12 +9,9 @@ import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
-import dev.tarn.shaded.org.apache.kafka.clients.admin.Admin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.utils.AppInfoParser;
@@ -46,25 +43,6 @@ class Writer {
                 System.out.println("embedded " + read.values().get(0).get("age"));
             }
         }
-        logIn(Path.of(args[1], "secret.properties"));
-    }
-
-    /** With the manual's properties for an existing Kafka. Making the client loads each class that they name. */
-    @SuppressWarnings("unchecked")
-    private static void logIn(Path secret) throws Exception {
-        Files.writeString(
-                secret, "jaas=org.apache.kafka.common.security.scram.ScramLoginModule required username=a password=b;");
-        var resolve = Class.forName("dev.tarn.log.KafkaProperties").getDeclaredMethod("resolve", Map.class);
-        resolve.setAccessible(true);
-        Map<String, String> given = Map.of(
-                "bootstrap.servers", "127.0.0.1:" + new java.net.ServerSocket(0).getLocalPort(),
-                "security.protocol", "SASL_PLAINTEXT",
-                "sasl.mechanism", "SCRAM-SHA-512",
-                "config.providers", "file",
-                "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider",
-                "sasl.jaas.config", "${file:" + secret + ":jaas}");
-        Admin.create(new HashMap<>((Map<String, Object>) resolve.invoke(null, given))).close(Duration.ZERO);
-        System.out.println("login true");
     }
 
     /** An admin gets its resolver in one way, and every other client as the sampler does. */

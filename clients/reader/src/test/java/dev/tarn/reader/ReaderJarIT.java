@@ -71,7 +71,7 @@ class ReaderJarIT {
                     dir.toString());
             assertThat(writer.stdout())
                     .as(writer.stderr())
-                    .contains("own Kafka 3.9.1", "resolver true", "pushed 2", "read 600", "embedded 600", "login true");
+                    .contains("own Kafka 3.9.1", "resolver true", "pushed 2", "read 600", "embedded 600");
             assertThat(writer.stderr()).doesNotContain("slow to find a log node");
         }
     }

@@ -123,7 +123,7 @@ class SparkWriteIT {
                         : node)
                 .toList();
         Path old = dir.resolve("old.toml");
-        ClusterFile.write(old, new ClusterConfig(real.id(), nodes, real.security(), null, 1));
+        ClusterFile.write(old, new ClusterConfig(real.id(), nodes, real.security()));
         DataFrameWriter<Row> write =
                 writer(spark.range(2).selectExpr("id", "'a' text"), "moved").option("cluster", old.toString());
 

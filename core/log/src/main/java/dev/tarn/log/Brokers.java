@@ -7,7 +7,6 @@ import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.ExistingKafka;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,7 +20,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The brokers that may hold the log's copies, at one moment.
@@ -43,19 +41,14 @@ record Brokers(
     /** With copies in so many regions, a majority is left when one is lost. */
     private static final int SAFE_REGIONS = 3;
 
-    /** Log nodes come from the members, and an existing Kafka's brokers from their racks. */
-    static Brokers of(Members members, @Nullable ExistingKafka existing, Collection<Node> registered) {
+    static Brokers of(Members members, Collection<Node> registered) {
         Map<Integer, String> racks = new HashMap<>();
-        registered.stream()
-                .filter(broker -> existing == null && broker.hasRack())
-                .forEach(broker -> racks.put(broker.id(), broker.rack()));
+        registered.stream().filter(Node::hasRack).forEach(broker -> racks.put(broker.id(), broker.rack()));
         Map<String, List<Integer>> byRegion = new LinkedHashMap<>();
         for (String region : members.getLogRegionsList()) {
-            List<Integer> ids = existing == null
-                    ? logNodes(members, region).stream()
-                            .filter(racks::containsKey)
-                            .toList()
-                    : inRacks(existing, region, registered);
+            List<Integer> ids = logNodes(members, region).stream()
+                    .filter(racks::containsKey)
+                    .toList();
             ids.forEach(id -> racks.put(id, region));
             if (!ids.isEmpty()) {
                 byRegion.put(region, ids);
@@ -139,23 +132,6 @@ record Brokers(
                 .map(LogNode::getName)
                 .map(KafkaLayout::brokerId)
                 .toList();
-    }
-
-    private static List<Integer> inRacks(ExistingKafka kafka, String region, Collection<Node> brokers) {
-        List<Integer> ids = brokers.stream()
-                .filter(broker ->
-                        broker.hasRack() && region.equals(kafka.racks().get(broker.rack())))
-                .map(Node::id)
-                .sorted()
-                .toList();
-        if (ids.isEmpty()) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    "No Kafka broker is in region " + region + ". Set broker.rack on its brokers, or map their racks in"
-                            + " [kafka.racks]. The brokers' racks are "
-                            + brokers.stream().map(Node::rack).distinct().toList());
-        }
-        return ids;
     }
 
     boolean contains(int id) {

@@ -343,20 +343,16 @@ final class Fetcher implements AutoCloseable {
             FetchResponseData.PartitionData part = parts.get(cursor.partition);
             if (part != null && isServed(cursor, broker, part)) {
                 cursor.servedBy = broker.id();
-                boolean doubted = cursor.position.isInDoubt();
+
                 ReadPosition.Decoded decoded =
-                        cursor.position.advance((MemoryRecords) FetchResponse.recordsOrFail(part), broker.id(), room);
+                        cursor.position.advance((MemoryRecords) FetchResponse.recordsOrFail(part), room);
                 room -= decoded.unpackedBytes();
                 // A wrong length can hide the rest of a segment from its own broker.
                 boolean withheld = hadRoom && part.highWatermark() > cursor.position.offset();
-                if (decoded.fault() == ReadPosition.Fault.DOUBT) {
-                    cursor.route.avoid(broker.id());
-                } else if (decoded.fault() != ReadPosition.Fault.NONE || withheld) {
+                if (decoded.fault() != ReadPosition.Fault.NONE || withheld) {
                     readAnotherCopy(cursor, broker, decoded.fault() == ReadPosition.Fault.GAP);
                 } else if (!decoded.records().isEmpty()) {
-                    if (doubted) {
-                        cursor.route.reset();
-                    }
+
                     cursor.deliver(decoded.records());
                 }
             }

@@ -2,14 +2,12 @@ package dev.tarn.log;
 
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.rules.ControlFold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
@@ -36,13 +34,12 @@ public final class KafkaClients {
 
     private final ClusterConfig cluster;
     private final LogNodes logNodes;
-    /** An existing Kafka has none. */
-    private final Optional<Bootstraps> bootstraps;
+    private final Bootstraps bootstraps;
 
     public KafkaClients(ClusterConfig cluster) {
         this.cluster = cluster;
         logNodes = new LogNodes(cluster);
-        bootstraps = cluster.kafka() == null ? Optional.of(new Bootstraps(logNodes)) : Optional.empty();
+        bootstraps = new Bootstraps(logNodes);
     }
 
     /** Those from which a new client starts. */
@@ -63,17 +60,17 @@ public final class KafkaClients {
 
     /** For one that is kept, before each use. */
     Admin refresh(Admin admin) {
-        bootstraps.ifPresent(current -> current.guide(admin));
+        bootstraps.guide(admin);
         return admin;
     }
 
     Producer<byte[], byte[]> producer(TrafficClass lane, ProducerHooks hooks) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
-        boolean stamps = lane == TrafficClass.LIVE && cluster.kafka() == null;
+        boolean stamps = lane == TrafficClass.LIVE;
         KafkaProducer<byte[], byte[]> producer =
                 LogThreads.withOwnClassLoader(() -> SteadyProducers.create(settings, hooks, stamps));
-        bootstraps.ifPresent(current -> current.guide(producer));
+        bootstraps.guide(producer);
         return producer;
     }
 
@@ -110,9 +107,7 @@ public final class KafkaClients {
 
     Fetcher fetcher(TrafficClass lane, String region) {
         Map<String, Object> settings = common(lane);
-        settings.put(
-                ConsumerConfig.CLIENT_RACK_CONFIG,
-                cluster.kafka() == null ? region : cluster.kafka().rackOf(region));
+        settings.put(ConsumerConfig.CLIENT_RACK_CONFIG, region);
         settings.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
         settings.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
         int cores = Runtime.getRuntime().availableProcessors();
@@ -132,7 +127,7 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
         Fetcher fetcher = LogThreads.withOwnClassLoader(
                 () -> new Fetcher(new ConsumerConfig(settings), lane == TrafficClass.BULK));
-        bootstraps.ifPresent(fetcher::startFrom);
+        fetcher.startFrom(bootstraps);
         return fetcher;
     }
 
@@ -181,12 +176,6 @@ public final class KafkaClients {
     /** Where the brokers are, and how to log in. */
     private Map<String, Object> connection() {
         Map<String, Object> settings = new HashMap<>();
-        ExistingKafka existing = cluster.kafka();
-        if (existing != null) {
-            settings.putAll(KafkaProperties.resolve(existing.properties()));
-            settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, existing.bootstrap());
-            return settings;
-        }
         List<String> brokers = logNodes.get().stream().map(NodeConfig::address).toList();
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
         if (cluster.security() != null) {

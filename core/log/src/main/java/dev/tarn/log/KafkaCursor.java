@@ -32,7 +32,7 @@ final class KafkaCursor implements Log.Cursor {
     KafkaCursor(SharedFetcher reader, TopicPartition partition, long position, int lastEpoch) {
         this.reader = reader;
         this.partition = partition;
-        this.position = new ReadPosition(position, lastEpoch, reader.recycles, reader.doubtsEpochs);
+        this.position = new ReadPosition(position, lastEpoch, reader.recycles);
     }
 
     @Override

@@ -65,7 +65,7 @@ public final class KafkaLayout {
         this.cluster = cluster;
         regionsWithCopies = Memberships.of(cluster).getLogRegionsCount();
         if (regionsWithCopies == 0) {
-            throw new TarnException(ErrorCode.INVALID, "The cluster has neither a log node nor a [kafka] table");
+            throw new TarnException(ErrorCode.INVALID, "The cluster has no log node");
         }
         if (brokers().stream().map(KafkaLayout::brokerId).distinct().count()
                 < brokers().size()) {
@@ -93,10 +93,6 @@ public final class KafkaLayout {
                         .hashString(node, StandardCharsets.UTF_8)
                         .asInt()
                 >>> 2;
-    }
-
-    boolean ownsBrokers() {
-        return cluster.kafka() == null;
     }
 
     public List<NodeConfig> brokers() {
@@ -179,9 +175,7 @@ public final class KafkaLayout {
             // Without the shift, a region with as many brokers as there are regions would lead from only one.
             long shift = turn / leastCommonMultiple(regions, brokers.size());
 
-            // Two brokers of an existing Kafka replicate all that they share through the same few connections. So a
-            // push
-            // takes other pairs of brokers than the streams do.
+            // A push takes other pairs of brokers than the streams do, so that saves wait less behind it.
             int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
             replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
         }

@@ -70,7 +70,7 @@ public final class KafkaLog implements Log {
         sharing = parent == null ? new KeySharing() : parent.sharing;
         this.clients = clients;
         this.region = region;
-        pacer = new Pacer(cluster.kafka() == null ? Pacer.OWN_LOG : Pacer.SHARED_LOG);
+        pacer = new Pacer(Pacer.BACKLOG);
         int brokers = cluster.nodes(Role.LOG, region).size();
         int wanted = Math.min(FEWEST_BULK_CONNECTIONS, Runtime.getRuntime().availableProcessors());
         bulkProducers = brokers == 0 ? 1 : Math.max(1, wanted / brokers);
@@ -98,17 +98,9 @@ public final class KafkaLog implements Log {
         return connection;
     }
 
-    /** An existing Kafka keeps no deadlines. */
-    @Override
-    public boolean recordsSteps() {
-        return cluster.kafka() == null;
-    }
-
     @Override
     public void tellTime(long logMs, long withinMs) {
-        if (cluster.kafka() == null) {
-            clock.told(logMs, withinMs);
-        }
+        clock.told(logMs, withinMs);
     }
 
     @Override
@@ -188,7 +180,7 @@ public final class KafkaLog implements Log {
                 return cursor.get();
             }
         }
-        SharedFetcher reader = new SharedFetcher(lane, cluster.kafka() != null, () -> clients.fetcher(lane, region));
+        SharedFetcher reader = new SharedFetcher(lane, () -> clients.fetcher(lane, region));
         candidates.add(reader);
         return reader.open(target, from, lastEpoch).orElseThrow();
     }

@@ -43,17 +43,16 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaLogAdmin implements LogAdmin {
     private static final int SOON_MS = 1_500;
 
-    private final ClusterConfig cluster;
     private final KafkaLayout layout;
     private final KafkaClients clients;
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(task -> LogThreads.daemon("tarn-log-admin", task));
     private volatile @Nullable Admin admin;
-    private volatile boolean settingsChecked;
+
     private volatile Members members;
 
     public KafkaLogAdmin(ClusterConfig cluster) {
-        this.cluster = cluster;
+
         layout = new KafkaLayout(cluster);
         clients = new KafkaClients(cluster);
         members = Memberships.of(cluster);
@@ -72,9 +71,7 @@ public final class KafkaLogAdmin implements LogAdmin {
 
     @Override
     public CompletableFuture<Void> checkMembers(Members proposed) {
-        return cluster.kafka() != null
-                ? CompletableFuture.completedFuture(null)
-                : run(kafka -> new KafkaSurvey(kafka, null, proposed).checkComplete());
+        return run(kafka -> new KafkaSurvey(kafka, proposed).checkComplete());
     }
 
     @Override
@@ -108,13 +105,13 @@ public final class KafkaLogAdmin implements LogAdmin {
 
     @Override
     public CompletableFuture<Void> checkChange(Members next) {
-        return run(kafka -> new KafkaSurvey(kafka, cluster.kafka(), members).checkChange(next));
+        return run(kafka -> new KafkaSurvey(kafka, members).checkChange(next));
     }
 
     @Override
     public CompletableFuture<Boolean> hasReached(Members goal, Set<Topic> topics) {
         return run(kafka -> {
-            KafkaSurvey survey = new KafkaSurvey(kafka, cluster.kafka(), goal);
+            KafkaSurvey survey = new KafkaSurvey(kafka, goal);
             return survey.brokers()
                     .thenCompose(brokers -> survey.hasAllMembers(brokers)
                             .thenCompose(complete -> complete
@@ -125,28 +122,13 @@ public final class KafkaLogAdmin implements LogAdmin {
 
     @Override
     public CompletableFuture<List<BrokerDisk>> disks() {
-        return run(kafka -> new KafkaSurvey(kafka, cluster.kafka(), members).disks())
-                .exceptionally(failure -> List.of());
+        return run(kafka -> new KafkaSurvey(kafka, members).disks()).exceptionally(failure -> List.of());
     }
 
-    /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
-    public CompletableFuture<?> check() {
-        return cluster.kafka() == null
-                ? CompletableFuture.completedFuture(null)
-                : withTopics(CompletableFuture::completedFuture);
-    }
-
-    /** An existing Kafka's settings are checked until they pass. */
     private <T> CompletableFuture<T> withTopics(Function<KafkaTopics, CompletableFuture<T>> request) {
-        return run(kafka -> {
-            KafkaSurvey survey = new KafkaSurvey(kafka, cluster.kafka(), members);
-            return survey.brokers().thenCompose(brokers -> {
-                CompletableFuture<Void> checked = cluster.kafka() == null || settingsChecked
-                        ? CompletableFuture.completedFuture(null)
-                        : survey.checkSettings(brokers).thenRun(() -> settingsChecked = true);
-                return checked.thenCompose(unused -> request.apply(new KafkaTopics(kafka, layout, brokers)));
-            });
-        });
+        return run(kafka -> new KafkaSurvey(kafka, members)
+                .brokers()
+                .thenCompose(brokers -> request.apply(new KafkaTopics(kafka, layout, brokers))));
     }
 
     @Override
@@ -229,18 +211,6 @@ public final class KafkaLogAdmin implements LogAdmin {
                 .map(partition ->
                         KafkaTopics.future(result.partitionResult(partition)).thenApply(figure))
                 .toList();
-    }
-
-    @Override
-    public CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs) {
-        // Dozens are asked at once, and a broker answers them in turn.
-        int patienceMs = 2 * SOON_MS + 4 * partitions;
-        return known(
-                topic,
-                partitions,
-                OffsetSpec.forTimestamp(Math.max(0, timeMs)),
-                patienceMs,
-                ListOffsetsResultInfo::timestamp);
     }
 
     @Override

@@ -6,7 +6,6 @@ import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.ExistingKafka;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,29 +21,13 @@ import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /** Asks Kafka where its brokers are, and whether they fit the cluster. */
-record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members members) {
+record KafkaSurvey(Admin admin, Members members) {
     private static final int DISKS_TIMEOUT_MS = 1_000;
 
     CompletableFuture<Brokers> brokers() {
-        return registered().thenApply(nodes -> Brokers.of(members, existing, nodes));
-    }
-
-    /** Fails with INVALID if one of an existing Kafka's brokers that answer misses the {@link KafkaRequirements}. */
-    CompletableFuture<Void> checkSettings(Brokers brokers) {
-        List<ConfigResource> resources = brokers.up().stream()
-                .filter(brokers::contains)
-                .map(id -> new ConfigResource(ConfigResource.Type.BROKER, id.toString()))
-                .toList();
-        return CompletableFuture.allOf(admin.describeConfigs(resources).values().entrySet().stream()
-                .map(entry -> KafkaTopics.unless(TimeoutException.class, entry.getValue())
-                        .thenAccept(config -> config.ifPresent(answered ->
-                                KafkaRequirements.checkBroker(entry.getKey().name(), answered))))
-                .toArray(CompletableFuture<?>[]::new));
+        return registered().thenApply(nodes -> Brokers.of(members, nodes));
     }
 
     /** Fails with CONFLICT if the members leave out a log node that runs, or most of those that vote. */
@@ -71,15 +54,13 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
     /** Fails with CONFLICT if the change from these members to those isn't safe. */
     CompletableFuture<Void> checkChange(Members next) {
         return registered()
-                .thenAccept(nodes -> Brokers.of(members, existing, nodes)
-                        .checkChangeTo(Brokers.of(next, existing, nodes), next.getLogRegionsList()));
+                .thenAccept(nodes ->
+                        Brokers.of(members, nodes).checkChangeTo(Brokers.of(next, nodes), next.getLogRegionsList()));
     }
 
     /** Whether every log node of the members has joined, and just those vote that should. */
     CompletableFuture<Boolean> hasAllMembers(Brokers brokers) {
-        if (existing != null) {
-            return CompletableFuture.completedFuture(true);
-        }
+
         return future(admin.describeMetadataQuorum().quorumInfo())
                 .thenApply(quorum -> ids(node -> true).stream().allMatch(brokers::contains)
                         && ids(LogNode::getVoter)

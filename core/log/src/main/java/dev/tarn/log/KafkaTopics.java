@@ -75,9 +75,9 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         return identity;
     }
 
-    /** A push's topic is soon deleted, and an existing Kafka's load is its owner's to spread. */
-    private boolean isKeptEven(Topic topic) {
-        return topic.kind() == Topic.Kind.STREAM && layout.ownsBrokers();
+    /** A push's topic is soon deleted. */
+    private static boolean isKeptEven(Topic topic) {
+        return topic.kind() == Topic.Kind.STREAM;
     }
 
     CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
@@ -121,7 +121,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                         .filter(wanted -> !followsTheCopies(wanted, config))
                         .findFirst()
                         .map(wanted -> "Kafka's topic " + found.name() + " has " + wanted.name() + "="
-                                + KafkaRequirements.value(config, wanted.name()) + " in place of " + wanted.value()));
+                                + value(config, wanted.name()) + " in place of " + wanted.value()));
         return new TopicStatus(
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
@@ -132,19 +132,23 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                         .collect(Collectors.toSet()));
     }
 
+    private static String value(Config config, String setting) {
+        ConfigEntry entry = config.get(setting);
+        return entry == null || entry.value() == null ? "nothing" : entry.value();
+    }
+
     /** The minimum changes as regions come and go, and is no danger while it outlasts the loss of one. */
     private boolean followsTheCopies(ConfigEntry wanted, Config actual) {
         return wanted.name().equals(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
-                && Objects.requireNonNullElse(Ints.tryParse(KafkaRequirements.value(actual, wanted.name())), 0)
+                && Objects.requireNonNullElse(Ints.tryParse(value(actual, wanted.name())), 0)
                         > brokers.fewestRegions() / 2;
     }
 
     /** A partition that moves has its old and its new copy for the while. */
     private boolean moving(Topic topic, TopicDescription found) {
-        return layout.ownsBrokers()
-                && found.partitions().stream()
-                        .anyMatch(partition -> partition.replicas().size()
-                                > brokers.regions().size() * brokers.copiesPerRegion(topic));
+        return found.partitions().stream()
+                .anyMatch(partition ->
+                        partition.replicas().size() > brokers.regions().size() * brokers.copiesPerRegion(topic));
     }
 
     /** Settings first: the minimum must fall before copies are dropped. */
@@ -230,7 +234,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
             TopicPartition partition = new TopicPartition(found.name(), now.partition());
             PartitionReassignment move = running.get(partition);
             if (move != null) {
-                if (layout.ownsBrokers() && moves.isAbandoned(move)) {
+                if (moves.isAbandoned(move)) {
                     changes.put(partition, Optional.empty());
                 }
             } else if (changes.size() < free && !wanted.get(now.partition()).equals(replicas(now))) {
@@ -277,7 +281,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 .toList();
         return KafkaLayout.topicSettings(topic, brokers.inSyncNeeded(topic, complete)).entrySet().stream()
                 .filter(wanted -> !wanted.getKey().equals("segment.bytes"))
-                .filter(wanted -> !wanted.getValue().equals(KafkaRequirements.value(actual, wanted.getKey())))
+                .filter(wanted -> !wanted.getValue().equals(value(actual, wanted.getKey())))
                 .sorted(Map.Entry.comparingByKey())
                 .map(wanted -> new ConfigEntry(wanted.getKey(), wanted.getValue()))
                 .toList();

@@ -83,11 +83,6 @@ public interface Log extends AutoCloseable {
      */
     default void tellTime(long logMs, long withinMs) {}
 
-    /** Whether its streams say by how much its time has stepped forward. An existing Kafka's don't. */
-    default boolean recordsSteps() {
-        return true;
-    }
-
     /** The same log, with streams going by offsets even if this one goes by positions. */
     default Log byOffsets() {
         return this;

@@ -83,9 +83,6 @@ public interface LogAdmin extends AutoCloseable {
         return endOffsets(topic, partitions).thenCompose(ends -> offsetsAt(topic, ends, timeMs));
     }
 
-    /** For each partition, the time of its first record at or after this time, or -1 if none is found soon. It reads no record. */
-    CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs);
-
     /** Deletes the records below the offsets. */
     CompletableFuture<Void> trim(Topic topic, List<Long> offsets);
 

@@ -8,11 +8,8 @@ import java.time.Duration;
  * need no coordination. See journal/bugs/H240-push-starves-on-a-slower-log.md. Thread-safe.
  */
 final class Pacer {
-    /** Tarn's log nodes keep pushes out of the streams' way. The backlog must only leave their followers in sync. */
-    static final Duration OWN_LOG = Duration.ofMillis(1_500);
-
-    /** An existing Kafka copies pushes and streams through the same connections, so saves wait behind the backlog. */
-    static final Duration SHARED_LOG = Duration.ofMillis(550);
+    /** Log nodes keep pushes out of the streams' way. The backlog must only leave their followers in sync. */
+    static final Duration BACKLOG = Duration.ofMillis(1_500);
 
     private static final double MIN_WINDOW_BYTES = 1 << 20;
     private static final double FIRST_WINDOW_BYTES = 8 << 20;

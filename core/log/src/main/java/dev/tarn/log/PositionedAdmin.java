@@ -119,11 +119,6 @@ public final class PositionedAdmin implements LogAdmin {
     }
 
     @Override
-    public CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs) {
-        return admin.timesFrom(topic, partitions, timeMs);
-    }
-
-    @Override
     public CompletableFuture<Void> trim(Topic topic, List<Long> offsets) {
         return admin.trim(topic, streams.offsets(topic, offsets));
     }

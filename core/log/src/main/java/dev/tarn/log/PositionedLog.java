@@ -154,11 +154,6 @@ public final class PositionedLog implements Log {
     }
 
     @Override
-    public boolean recordsSteps() {
-        return log.recordsSteps();
-    }
-
-    @Override
     public void tellTime(long logMs, long withinMs) {
         log.tellTime(logMs, withinMs);
     }

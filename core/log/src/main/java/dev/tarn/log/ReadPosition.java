@@ -1,7 +1,5 @@
 package dev.tarn.log;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,7 +14,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where a cursor stands, and the rules by which fetched bytes become its next records. Kafka's checksum leaves out a
@@ -34,9 +31,7 @@ final class ReadPosition {
         /** The bytes are wrong. */
         DAMAGE,
         /** They are a sound batch, but not the next. */
-        GAP,
-        /** They are a lone batch with a new epoch, which another copy should confirm. */
-        DOUBT
+        GAP
     }
 
     /** The fault is only told when there are no records, since the next fetch will meet it first. */
@@ -53,19 +48,12 @@ final class ReadPosition {
 
     private final boolean recycles;
 
-    /** Null if the brokers check the epochs themselves. Otherwise who has named which epoch for the next batch. */
-    private final @Nullable SetMultimap<Integer, Integer> brokersByEpoch;
-
     ReadPosition(long offset, int lastEpoch) {
-        this(offset, lastEpoch, false, false);
+        this(offset, lastEpoch, false);
     }
 
-    /**
-     * @param recycles whether its records are {@linkplain LogRecord#recyclable recyclable}
-     * @param doubtsEpochs whether the brokers may pass on a damaged epoch, as those of an existing Kafka do
-     */
-    ReadPosition(long offset, int lastEpoch, boolean recycles, boolean doubtsEpochs) {
-        brokersByEpoch = doubtsEpochs ? HashMultimap.create() : null;
+    /** @param recycles whether its records are {@linkplain LogRecord#recyclable recyclable} */
+    ReadPosition(long offset, int lastEpoch, boolean recycles) {
         this.recycles = recycles;
         this.offset = offset;
         this.lastEpoch = lastEpoch;
@@ -100,14 +88,10 @@ final class ReadPosition {
         return first;
     }
 
-    boolean isInDoubt() {
-        return brokersByEpoch != null && !brokersByEpoch.isEmpty();
-    }
-
     /** Moves past what it returns. It starts on no compressed batch once it has unpacked {@code room} bytes. */
-    Decoded advance(MemoryRecords fetched, int brokerId, long room) {
+    Decoded advance(MemoryRecords fetched, long room) {
         List<RecordBatch> batches = new ArrayList<>();
-        Fault fault = check(fetched, brokerId, batches);
+        Fault fault = check(fetched, batches);
         List<LogRecord> records = new ArrayList<>();
         long unpacked = 0;
         for (RecordBatch batch : batches) {
@@ -115,9 +99,7 @@ final class ReadPosition {
                 return new Decoded(records, unpacked, Fault.NONE);
             }
             brokersWithGap.clear();
-            if (brokersByEpoch != null) {
-                brokersByEpoch.clear();
-            }
+
             long size = batch.isCompressed() ? unpackedSize(batch) : 0;
             unpacked += size;
             if (batch.isControlBatch() || size > KafkaLayout.MAX_BATCH_BYTES) {
@@ -132,7 +114,7 @@ final class ReadPosition {
     }
 
     /** Collects the batches that can be trusted. */
-    private Fault check(MemoryRecords fetched, int brokerId, List<RecordBatch> sound) {
+    private Fault check(MemoryRecords fetched, List<RecordBatch> sound) {
         long next = offset;
         int epoch = lastEpoch;
         // The last batch has something that only the next can confirm: a new epoch, or its place in the log.
@@ -154,21 +136,9 @@ final class ReadPosition {
         }
         if (unconfirmed && (fault == Fault.GAP || sound.size() > 1)) {
             sound.remove(sound.size() - 1);
-        } else if (unconfirmed && epoch != lastEpoch && !isConfirmed(epoch, brokerId)) {
-            sound.clear();
-            return Fault.DOUBT;
         }
         // A broker sends at least one whole batch, or nothing.
         return fault == Fault.NONE && sound.isEmpty() && fetched.sizeInBytes() > 0 ? Fault.DAMAGE : fault;
-    }
-
-    /** By a second copy. If the first is asked again, no other could answer, and it is believed unless one has differed. */
-    private boolean isConfirmed(int epoch, int brokerId) {
-        if (brokersByEpoch == null) {
-            return true;
-        }
-        boolean askedAgain = !brokersByEpoch.put(epoch, brokerId);
-        return brokersByEpoch.get(epoch).size() > 1 || (askedAgain && brokersByEpoch.size() == 1);
     }
 
     private static Fault check(RecordBatch batch, long next, int epoch, boolean mayBeginEarlier) {

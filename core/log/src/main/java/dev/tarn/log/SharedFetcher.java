@@ -31,7 +31,6 @@ final class SharedFetcher implements AutoCloseable {
     private static final Duration RETRY = Duration.ofSeconds(1);
 
     final boolean recycles;
-    final boolean doubtsEpochs;
 
     private final Supplier<Fetcher> fetchers;
     private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
@@ -43,8 +42,8 @@ final class SharedFetcher implements AutoCloseable {
     private volatile @Nullable Fetcher fetcher;
     private @Nullable String lastProblem;
 
-    SharedFetcher(TrafficClass lane, boolean doubtsEpochs, Supplier<Fetcher> fetchers) {
-        this.doubtsEpochs = doubtsEpochs;
+    SharedFetcher(TrafficClass lane, Supplier<Fetcher> fetchers) {
+
         this.fetchers = fetchers;
         // Between pushes it would only connect again and again.
         recycles = lane == TrafficClass.BULK;

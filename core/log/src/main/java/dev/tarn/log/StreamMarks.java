@@ -19,9 +19,6 @@ public final class StreamMarks {
     /** No heartbeat is larger, so a log node needs to parse few writes to find them. */
     public static final int MOST_BYTES = 32;
 
-    /** The control format from which leaders' heartbeats in an existing Kafka say that they are steady. */
-    public static final int STEADY_FORMAT = 5;
-
     private static final int STEP_FORMAT = 4;
 
     /** How every record of erasures begins, up to the tag of its prints. */
@@ -95,11 +92,6 @@ public final class StreamMarks {
     /** Whether a record, parsed from these bytes, is a {@link #step}. Log nodes keep users from sending exactly these. */
     public static boolean isTrueStep(StreamRecord record, byte[] bytes) {
         return record.getSkippedMs() > 0 && Arrays.equals(bytes, step(record.getSkippedMs()));
-    }
-
-    /** Whether a record, parsed from these bytes, is a steady heartbeat. Log nodes keep users from sending any so short. */
-    public static boolean isTrulySteady(StreamRecord record, byte[] bytes) {
-        return record.getSteady() && record.hasHeartbeat() && record.getSkippedMs() == 0 && bytes.length <= MOST_BYTES;
     }
 
     /** A record that erases these keys, and expires nothing. */

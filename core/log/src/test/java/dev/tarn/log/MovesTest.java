@@ -94,7 +94,7 @@ class MovesTest {
         List<Node> registered = Stream.concat(
                         names(up).map(name -> node(name, false)), names(down).map(name -> node(name, true)))
                 .toList();
-        return Brokers.of(members(members), null, registered);
+        return Brokers.of(members(members), registered);
     }
 
     /** All of them vote. */

@@ -24,7 +24,7 @@ class PacerTest {
 
     @Test
     void aLogThatHasBecomeSlowerStillGetsWholeBatches() {
-        Pacer pacer = new Pacer(Pacer.OWN_LOG);
+        Pacer pacer = new Pacer(Pacer.BACKLOG);
         pacer.sent(BLOCK_BYTES);
         pacer.saved(BLOCK_BYTES, 50_000_000);
         int blocks = 0;
@@ -44,7 +44,7 @@ class PacerTest {
     @ParameterizedTest
     @CsvSource({"1, 10e6, 0.07", "1, 1e9, 0.07", "1, 200e6, 0.001", "4, 100e6, 0.07"})
     void fillsALinkAndKeepsItsQueueShort(int pushers, double bytesPerSecond, double roundTrip) {
-        Run run = push(Pacer.SHARED_LOG, pushers, bytesPerSecond, now -> roundTrip);
+        Run run = push(Duration.ofMillis(550), pushers, bytesPerSecond, now -> roundTrip);
         assertThat(run.bytesPerSecond).isGreaterThan(0.95 * bytesPerSecond);
         assertThat(run.longestQueue).isLessThan(0.8);
     }
@@ -53,14 +53,14 @@ class PacerTest {
     @CsvSource({"1, 0.4, 0", "1, 1.2, 0", "4, 1.2, 0", "1, 0, 2"})
     void fillsALinkWhoseDelayHasRisenForAnotherReason(int pushers, double added, double noise) {
         Random random = new Random(1);
-        Run run = push(Pacer.OWN_LOG, pushers, 100e6, now -> now < 5 ? 0.01 : added + noise * random.nextDouble());
+        Run run = push(Pacer.BACKLOG, pushers, 100e6, now -> now < 5 ? 0.01 : added + noise * random.nextDouble());
         assertThat(run.bytesPerSecond).isGreaterThan(95e6);
     }
 
     @ParameterizedTest
     @CsvSource({"1", "4", "32"})
     void pushersShareANarrowLinkEvenlyAndLeaveFollowersInSync(int pushers) {
-        Run run = push(Pacer.OWN_LOG, pushers, 60e6, now -> 0.08);
+        Run run = push(Pacer.BACKLOG, pushers, 60e6, now -> 0.08);
         assertThat(run.longestQueue).isLessThan(5);
         assertThat(run.smallestShare).isGreaterThan(0.8 / pushers);
     }

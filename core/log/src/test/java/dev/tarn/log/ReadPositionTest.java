@@ -22,7 +22,7 @@ class ReadPositionTest {
             byte[] bad = good.clone();
             bad[bit / 8] ^= (byte) (1 << (bit % 8));
             ReadPosition position = new ReadPosition(1, 4);
-            List<LogRecord> read = position.advance(records(bad), 1, ROOM).records();
+            List<LogRecord> read = position.advance(records(bad), ROOM).records();
             assertThat(read)
                     .as("bit %d", bit)
                     .allMatch(record -> record.value()[0] == record.offset() && record.epoch() == 4);
@@ -30,44 +30,12 @@ class ReadPositionTest {
     }
 
     @Test
-    void aLoneBatchsFlippedEpochSpoilsNoLaterOne() {
-        ReadPosition position = new ReadPosition(0, 4, false, true);
-        position.advance(records(join(batch(0, 4 | 64))), 1, ROOM);
-        // The copy has been repaired by now.
-        byte[] fetched = position.offset() == 0 ? join(batch(0, 4), batch(3, 4)) : join(batch(3, 4));
-        assertThat(position.advance(records(fetched), 1, ROOM).fault())
-                .as("the sound batch after it")
-                .isEqualTo(ReadPosition.Fault.NONE);
-    }
-
-    @Test
-    void aLoneBatchsNewEpochIsThatOfTwoCopies() {
-        ReadPosition position = new ReadPosition(0, 4, false, true);
-        assertThat(position.advance(batch(0, 7), 1, ROOM).fault()).isEqualTo(ReadPosition.Fault.DOUBT);
-        assertThat(position.advance(batch(0, 5), 2, ROOM).fault()).isEqualTo(ReadPosition.Fault.DOUBT);
-        assertThat(position.advance(batch(0, 7), 1, ROOM).fault()).isEqualTo(ReadPosition.Fault.DOUBT);
-        assertThat(position.advance(batch(0, 5), 3, ROOM).records()).hasSize(3).allMatch(record -> record.epoch() == 5);
-        assertThat(position.advance(batch(3, 5), 1, ROOM).records()).hasSize(3);
-    }
-
-    @Test
-    void orOfTheOnlyCopyThatAnswers() {
-        ReadPosition position = new ReadPosition(0, 4, false, true);
-        assertThat(position.advance(batch(0, 5), 1, ROOM).records()).isEmpty();
-        assertThat(position.advance(batch(0, 5), 1, ROOM).records()).hasSize(3);
-    }
-
-    @Test
     void recordsThatAreMissingAreAGap() {
         ReadPosition position = new ReadPosition(0, LogRecord.NO_EPOCH);
-        assertThat(position.advance(records(join(batch(0, 4))), 1, ROOM).records())
-                .hasSize(3);
-        assertThat(position.advance(records(join(batch(4, 4))), 1, ROOM).fault())
-                .isEqualTo(ReadPosition.Fault.GAP);
-        assertThat(position.advance(records(join(batch(2, 4))), 1, ROOM).fault())
-                .isEqualTo(ReadPosition.Fault.GAP);
-        assertThat(position.advance(records(join(batch(3, 3))), 1, ROOM).fault())
-                .isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(0, 4))), ROOM).records()).hasSize(3);
+        assertThat(position.advance(records(join(batch(4, 4))), ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(2, 4))), ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(3, 3))), ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
         assertThat(position.offset()).isEqualTo(3);
     }
 
@@ -75,7 +43,7 @@ class ReadPositionTest {
     void oneRecordThatUnpacksToTooMuchIsEmpty() {
         byte[] fetched = join(packed(0, 4 * KafkaLayout.MAX_BATCH_BYTES), packed(1, 100));
         ReadPosition position = new ReadPosition(0, 4);
-        assertThat(position.advance(records(fetched), 1, Long.MAX_VALUE).records())
+        assertThat(position.advance(records(fetched), Long.MAX_VALUE).records())
                 .extracting(record -> record.value().length)
                 .containsExactly(0, 100);
     }
@@ -87,7 +55,7 @@ class ReadPositionTest {
             batches.add(packed(i, 10 << 20));
         }
         ReadPosition position = new ReadPosition(0, 4);
-        assertThat(position.advance(records(join(batches.toArray(MemoryRecords[]::new))), 1, ROOM)
+        assertThat(position.advance(records(join(batches.toArray(MemoryRecords[]::new))), ROOM)
                         .records())
                 .hasSize(2);
     }

@@ -15,11 +15,6 @@ public final class Limits {
     /** How much more of a stream than that window a cut keeps, at least. */
     public static final long ID_MARGIN_MS = 120_000;
 
-    /** In an existing Kafka, a longer gap between two records may be a step of a broker's clock, and so ages no id. */
-    public static final long STEADY_GAP_MS = 20_000;
-
-    /** That holds for so long after a leader's heartbeat, less such gaps. It is under {@link #ID_MARGIN_MS}. */
-    public static final long STEADY_FOR_MS = 60_000;
     /** The most items that an append may keep in a list. */
     public static final int KEEP_LAST = 100_000;
 

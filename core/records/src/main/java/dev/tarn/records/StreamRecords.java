@@ -29,7 +29,7 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
-        if (record.getLostMarksCount() > 0 || record.getCarriedIdsCount() > 0 || record.getSteady()) {
+        if (record.getLostMarksCount() > 0 || record.getCarriedIdsCount() > 0) {
             return 5;
         }
         if (record.hasDeletesUpTo() || !record.getLabelBytes().isEmpty()) {

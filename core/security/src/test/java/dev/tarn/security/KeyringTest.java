@@ -19,7 +19,7 @@ class KeyringTest {
         ClusterConfig plain =
                 new ClusterConfig("test", List.of(new NodeConfig("g", Role.GATEWAY, "east", "a", "g", "g", 1000, "g")));
         ClusterConfig cluster = new ClusterConfig(
-                plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.kafka(), plain.votersPerRegion());
+                plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.votersPerRegion());
         Authority authority = new Authority(cluster);
         authority.init();
         Keyring keyring = Keyring.of(cluster.asNode("g").security());

@@ -21,7 +21,7 @@ class OldGatewayTest {
         ClusterConfig plain =
                 new ClusterConfig("test", List.of(node("server", Role.SERVER), node("gateway", Role.GATEWAY)));
         ClusterConfig cluster = new ClusterConfig(
-                plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.kafka(), plain.votersPerRegion());
+                plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.votersPerRegion());
         new Authority(cluster).init();
         access = Keyring.of(cluster.asNode("server").security()).keys().access();
     }

@@ -22,7 +22,7 @@ class OldDiskIT extends ThreeNodes {
 
     /** The same faults on stock brokers. It shows that they do harm, and that the check sees it. */
     @Test
-    void anExistingKafkaLosesSavedRecords() throws Exception {
+    void stockBrokersLoseSavedRecords() throws Exception {
         leaveNodeOneWithTheOnlyWholeDisk();
         cluster.start(false, 0, 2);
         writer.awaitProgress();

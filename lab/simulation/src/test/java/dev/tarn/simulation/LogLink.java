@@ -112,11 +112,6 @@ final class LogLink implements Log, LogAdmin {
     }
 
     @Override
-    public CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs) {
-        return administer(() -> log.memory().timesFrom(topic, partitions, timeMs));
-    }
-
-    @Override
     public CompletableFuture<Void> trim(Topic topic, List<Long> offsets) {
         return administer(() -> log.memory().trim(topic, offsets));
     }

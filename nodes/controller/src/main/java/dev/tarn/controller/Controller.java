@@ -82,7 +82,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private volatile boolean active;
     private volatile boolean closed;
 
-    /** What a controller takes from the world. The wall clock serves only to doubt an existing Kafka's, and to tell claims apart. */
+    /** What a controller takes from the world. The wall clock serves only to doubt the log's, and to tell claims apart. */
     public record Environment(
             Loop loop,
             InstantSource wallClock,
@@ -127,7 +127,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         purges = new Purges(cluster, erasures);
         commands = new Commands(
                 loop,
-                new Cuts(cluster, environment, log),
+                new Cuts(environment, log),
                 marker,
                 new LastCopies(loop, environment.log()),
                 erasures,

@@ -7,10 +7,8 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.LogPosition;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.NoteFile;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
@@ -18,7 +16,6 @@ import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -75,7 +72,7 @@ public final class ControllerNode implements RunningNode {
     }
 
     public static ControllerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
-        refuseUnfitLog(cluster);
+
         ControllerNode started = new ControllerNode(cluster, node, meters);
         try {
             started.server =
@@ -85,18 +82,6 @@ public final class ControllerNode implements RunningNode {
             throw e;
         }
         return started;
-    }
-
-    /** A log that can't be reached is no reason to stop: it is checked again before any topic is made. */
-    private static void refuseUnfitLog(ClusterConfig cluster) {
-        try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster)) {
-            admin.check().join();
-        } catch (CompletionException e) {
-            TarnException failure = TarnException.from(e);
-            if (failure.code() != ErrorCode.UNAVAILABLE) {
-                throw failure;
-            }
-        }
     }
 
     private @Nullable String datasetName(long id) {

@@ -16,7 +16,6 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Patches;
 import dev.tarn.protocol.runtime.Loop;
@@ -41,7 +40,7 @@ final class Cuts {
     private static final int AT_ONCE_FOR_A_DATASET = 4;
 
     private final Multiset<Long> resolving = HashMultiset.create();
-    private final ClusterConfig cluster;
+
     private final Controller.Environment world;
     private final Loop loop;
     private final ControlLog control;
@@ -70,8 +69,8 @@ final class Cuts {
         }
     }
 
-    Cuts(ClusterConfig cluster, Controller.Environment world, ControlLog control) {
-        this.cluster = cluster;
+    Cuts(Controller.Environment world, ControlLog control) {
+
         this.world = world;
         this.loop = world.loop();
         this.control = control;
@@ -171,9 +170,6 @@ final class Cuts {
                         .before(cutMs, keptMs))
                 .thenCompose(
                         fromMs -> world.admin().offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs))
-                .thenCompose(offsets -> world.log().recordsSteps()
-                        ? CompletableFuture.completedFuture(offsets)
-                        : StreamGaps.keepFrom(world.admin(), dataset, offsets, cutMs - keptMs, cutMs))
                 .exceptionally(_ -> dataset.getTrimList())
                 .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
     }
@@ -263,11 +259,6 @@ final class Cuts {
         if (!survey.dataset.getStreamed()) {
             checkPast(timeMs, nowMs);
             return CompletableFuture.completedFuture(with(begin, survey.ends.offsets(), timeMs));
-        }
-        if (cluster.kafka() != null && !begin.hasCheckpointOf()) {
-            throw inDoubt(
-                    timeMs,
-                    "an existing Kafka stamps writes by its brokers' clocks, and nothing shows whether those were right");
         }
         checkAgreement(survey, timeMs);
         return world.clockDoubts()

@@ -186,9 +186,7 @@ final class Purges {
         for (List<Node> some : Lists.partition(nodes, NODES_AT_ONCE)) {
             found = found.thenCompose(before -> before.isEmpty() ? ask(some, call) : completedFuture(before));
         }
-        return found.thenApply(remains -> remains.isEmpty() && cluster.kafka() != null
-                ? List.of("the existing Kafka, whose disks Tarn can't check")
-                : remains);
+        return found;
     }
 
     private CompletableFuture<List<String>> ask(List<Node> nodes, Call call) {

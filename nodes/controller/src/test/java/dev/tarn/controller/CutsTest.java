@@ -88,23 +88,6 @@ class CutsTest {
     }
 
     @Test
-    void onAnExistingKafkaTheIdsFromBeforeAGapAreKeptUntilItsRecordsHaveOutlastedThem() {
-        cluster.log.recordNoSteps();
-        cluster.run(FakeCluster.command().setTakeIds(Nothing.getDefaultInstance()));
-        write();
-        long recent = write();
-        cluster.loop.runFor(300_000);
-        for (int i = 0; i < 45; i++) {
-            write();
-        }
-        assertThat(begin(now()).getKeepFrom(0)).isLessThanOrEqualTo(recent);
-        for (int i = 0; i < 30; i++) {
-            write();
-        }
-        assertThat(begin(now()).getKeepFrom(0)).isGreaterThan(recent);
-    }
-
-    @Test
     void refusesOnlyTimesThatAreInDoubt() {
         write();
         long fromMs = cluster.wallMs();

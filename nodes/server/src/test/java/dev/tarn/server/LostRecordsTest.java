@@ -3,7 +3,6 @@ package dev.tarn.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Call;
@@ -183,25 +182,6 @@ class LostRecordsTest {
 
         rig.change(dataset -> dataset.setLossesAccepted(2));
         assertAllFollowTheLog();
-    }
-
-    /** Only Tarn's log nodes hold a stream back after a loss. This log goes on as an existing Kafka does. */
-    @Test
-    @KnownBug(value = "O5", failsWith = "an answer without the lost write")
-    void aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh() {
-        TestServer w = rig.server("w");
-        w.stop();
-        long offset = rig.put(LOST, "lost");
-        rig.loop.runFor(3_000);
-        rig.replicas().stream().filter(server -> !server.equals(w)).forEach(TestServer::stop);
-        rig.memory.truncate(Rig.STREAM, 0, offset);
-        w.start();
-        rig.loop.runFor(10_000);
-
-        GetReply reply = w.read(0, LOST);
-        assertThat(reply.outcomes()[0] == Outcome.ABSENT && reply.lagMs() < 10_000)
-                .as("an answer without the lost write")
-                .isFalse();
     }
 
     @Test

@@ -64,7 +64,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                         logNodes.get().stream().filter(node -> file.regions().contains(node.region())))
                 .distinct()
                 .toList();
-        return new ClusterConfig(file.id(), nodes, file.security(), file.kafka(), file.votersPerRegion());
+        return new ClusterConfig(file.id(), nodes, file.security(), file.votersPerRegion());
     }
 
     /** Takes milliseconds in a large cluster, so keep it off the client's threads. */

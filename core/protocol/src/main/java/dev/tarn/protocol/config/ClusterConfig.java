@@ -14,33 +14,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random, so that no disk or topic is taken for another cluster's
  * @param security null for a cluster without TLS or users
- * @param kafka null when the cluster's own log nodes hold the log
+ *
  * @param votersPerRegion how many of each region's log nodes vote in Kafka's quorum
  */
 public record ClusterConfig(
-        String id,
-        List<NodeConfig> nodes,
-        @Nullable SecurityConfig security,
-        @Nullable ExistingKafka kafka,
-        int votersPerRegion)
+        String id, List<NodeConfig> nodes, @Nullable SecurityConfig security, int votersPerRegion)
         implements Serializable {
-    public ClusterConfig(
-            String id, List<NodeConfig> nodes, @Nullable SecurityConfig security, @Nullable ExistingKafka kafka) {
-        this(id, nodes, security, kafka, 1);
+    public ClusterConfig(String id, List<NodeConfig> nodes, @Nullable SecurityConfig security) {
+        this(id, nodes, security, 1);
     }
 
     public ClusterConfig(String id, List<NodeConfig> nodes) {
-        this(id, nodes, null, null);
+        this(id, nodes, null);
     }
 
     public ClusterConfig withVotersPerRegion(int count) {
-        return new ClusterConfig(id, nodes, security, kafka, count);
+        return new ClusterConfig(id, nodes, security, count);
     }
 
     /** With its certificates in this folder. */
     public ClusterConfig securedBy(Path dir) {
         return new ClusterConfig(
-                id, nodes, SecurityConfig.in(dir.toAbsolutePath().normalize().toString()), kafka, votersPerRegion);
+                id, nodes, SecurityConfig.in(dir.toAbsolutePath().normalize().toString()), votersPerRegion);
     }
 
     /** For connecting as this user. A plain cluster has no users, and stays as it is. */
@@ -60,7 +55,7 @@ public record ClusterConfig(
         return security == null
                 ? this
                 : new ClusterConfig(
-                        id, nodes, new SecurityConfig(security.dir(), name, isNode, gateways), kafka, votersPerRegion);
+                        id, nodes, new SecurityConfig(security.dir(), name, isNode, gateways), votersPerRegion);
     }
 
     /** In the order of the file. */

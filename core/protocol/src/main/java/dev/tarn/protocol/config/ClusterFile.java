@@ -5,9 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -26,7 +24,13 @@ import java.util.Objects;
 
 /** Reads and writes the TOML file that lists a cluster's nodes. */
 public final class ClusterFile {
-    private static final String ACCEPTS_LOSS = "may_lose_saved_writes";
+    /** For a cluster whose log was the user's own Kafka, which releases up to 0.5.0 allowed. */
+    public static final String HAD_KAFKA =
+            "this cluster keeps its log in an existing Kafka, which can lose saved writes, and only"
+                    + " releases up to 0.5.0 run it. Nothing was changed. Move to a new cluster with log nodes, under another id and in other folders."
+                    + " Stop the writers, and run `tarn export NAME NAME.backup` of 0.5.0 for each dataset. On the new cluster, run"
+                    + " `tarn dataset restore NAME.backup` and `tarn restore NAME.backup`. See docs/operating/upgrades.md";
+
     private static final int FORMAT = 1;
     private static final int LAST_PORT = 65_535;
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -63,12 +67,6 @@ public final class ClusterFile {
         if (cluster.votersPerRegion() != 1) {
             text.append("voters = " + cluster.votersPerRegion() + "\n");
         }
-        if (cluster.kafka() != null) {
-            text.append("\n[kafka]\nbootstrap = " + quote(cluster.kafka().bootstrap()) + "\n");
-            text.append(ACCEPTS_LOSS + " = true\n");
-            text.append(format("kafka.racks", cluster.kafka().racks()));
-            text.append(format("kafka.properties", cluster.kafka().properties()));
-        }
         for (NodeConfig node : cluster.nodes()) {
             text.append(format(node, folderOf(file)));
         }
@@ -79,7 +77,7 @@ public final class ClusterFile {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
         if (Files.exists(file)) {
-            // For its mode, since Kafka's properties may hold a password.
+            // For its mode.
             Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
         }
         Files.writeString(
@@ -94,15 +92,17 @@ public final class ClusterFile {
             throw new IllegalArgumentException(
                     "format " + format + " needs a newer Tarn; this release reads format " + FORMAT);
         }
-        top.allowOnly(List.of("format", "id", "security", "voters", "kafka", "nodes"));
+        if (root.has("kafka")) {
+            throw new IllegalArgumentException(HAD_KAFKA);
+        }
+        top.allowOnly(List.of("format", "id", "security", "voters", "nodes"));
         List<NodeConfig> nodes = new ArrayList<>();
         for (JsonNode table : top.tables("nodes")) {
             String label = "node " + table.path("name").asText("number " + (nodes.size() + 1));
             nodes.add(parseNode(new Settings(table, label), folder));
         }
         NodeClashes.check(nodes);
-        ExistingKafka kafka = root.has("kafka") ? parseKafka(new Settings(root.path("kafka"), "[kafka]"), nodes) : null;
-        ClusterConfig cluster = new ClusterConfig(top.name("id"), List.copyOf(nodes), null, kafka);
+        ClusterConfig cluster = new ClusterConfig(top.name("id"), List.copyOf(nodes));
         if (root.has("voters")) {
             cluster = cluster.withVotersPerRegion(checkVoters(top.integer("voters", 1, 3), cluster));
         }
@@ -122,23 +122,6 @@ public final class ClusterFile {
             }
         }
         return count;
-    }
-
-    private static ExistingKafka parseKafka(Settings kafka, List<NodeConfig> nodes) {
-        kafka.allowOnly(List.of("bootstrap", ACCEPTS_LOSS, "racks", "properties"));
-        if (nodes.stream().anyMatch(node -> node.role() == Role.LOG)) {
-            throw new IllegalArgumentException("a cluster with a [kafka] table has no log nodes");
-        }
-        if (!kafka.flag(ACCEPTS_LOSS)) {
-            throw new IllegalArgumentException(
-                    "an existing Kafka can lose saved writes if a broker returns on an old or empty disk, and Tarn can neither prevent that nor always notice it. Use log nodes in place of [kafka], or accept the risk with `"
-                            + ACCEPTS_LOSS + " = true` in that table");
-        }
-        ImmutableMap<String, String> racks = kafka.texts("racks");
-        if (racks.isEmpty()) {
-            racks = Maps.toMap(Lists.transform(nodes, NodeConfig::region), region -> region);
-        }
-        return new ExistingKafka(kafka.text("bootstrap"), racks, kafka.texts("properties"));
     }
 
     /** Adds the setting that makes a cluster secure, and keeps the rest of the file as it was written. */

@@ -18,7 +18,7 @@ public final class Memberships {
         List<NodeConfig> logNodes = cluster.nodes(Role.LOG);
         List<NodeConfig> voters = cluster.voters();
         return Members.newBuilder()
-                .addAllLogRegions(regions(cluster.kafka() == null ? logNodes : cluster.nodes()))
+                .addAllLogRegions(regions(logNodes))
                 .addAllServingRegions(regions(cluster.nodes(Role.CONTROLLER)))
                 .addAllLogNodes(logNodes.stream()
                         .sorted(Comparator.comparing(NodeConfig::name))

@@ -1,7 +1,6 @@
 package dev.tarn.protocol.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -30,14 +29,6 @@ record Settings(JsonNode table, String label) {
 
     String text(String key, String fallback) {
         return table.has(key) ? text(key) : fallback;
-    }
-
-    /** False if it is left out. */
-    boolean flag(String key) {
-        if (table.has(key) && !table.path(key).isBoolean()) {
-            throw wrong(key, "true or false, without quotes");
-        }
-        return table.path(key).asBoolean();
     }
 
     /** An optional array of texts. */
@@ -71,24 +62,6 @@ record Settings(JsonNode table, String label) {
             throw wrong(key, "a whole number from " + min + " to " + max);
         }
         return value.asInt();
-    }
-
-    /** An optional table of plain values. An error never quotes one, since it may be a password. */
-    ImmutableMap<String, String> texts(String key) {
-        if (table.has(key) && !table.path(key).isObject()) {
-            throw new IllegalArgumentException(label + " needs a table for \"" + key + "\"");
-        }
-        ImmutableMap.Builder<String, String> texts = ImmutableMap.builder();
-        table.path(key).properties().forEach(entry -> {
-            String name = entry.getKey();
-            JsonNode value = entry.getValue();
-            if (!value.isValueNode()) {
-                throw new IllegalArgumentException(
-                        label + " needs a plain value for " + key + "." + name + "; put a name with dots in quotes");
-            }
-            texts.put(name, value.asText());
-        });
-        return texts.buildOrThrow();
     }
 
     Iterable<JsonNode> tables(String key) {

@@ -36,7 +36,7 @@ final class MemberRules {
                     + ". Add a region before you retire one");
         }
         if (members.getLogNodesList().isEmpty() != before.getLogNodesList().isEmpty()) {
-            throw Rejections.conflict("A cluster can't change between log nodes and an existing Kafka");
+            throw Rejections.conflict("A cluster can't do without log nodes");
         }
         for (LogNode node : members.getLogNodesList()) {
             if (before.getLogNodesList().stream()

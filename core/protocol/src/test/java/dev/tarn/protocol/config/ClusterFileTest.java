@@ -53,20 +53,10 @@ class ClusterFileTest {
     }
 
     @Test
-    void anExistingKafkaIsRefusedUnlessTheFileAcceptsItsRisk() throws IOException {
-        String kafka = TWO_NODES.replace("\"log\"", "\"server\"") + "[kafka]\nbootstrap = \"localhost:9092\"\n";
-        for (String setting : List.of("", "may_lose_saved_writes = false")) {
-            assertThatThrownBy(() -> read(kafka + setting))
-                    .hasMessageContaining("can lose saved writes")
-                    .hasMessageContaining("may_lose_saved_writes = true");
-        }
-        assertThatThrownBy(() -> read(kafka + "may_lose_saved_writes = \"true\""))
-                .hasMessageContaining("without quotes");
-
-        ClusterConfig accepted = read(kafka + "may_lose_saved_writes = true");
-        Path file = dir.resolve("again.toml");
-        ClusterFile.write(file, accepted);
-        assertThat(ClusterFile.read(file).kafka()).isNotNull().isEqualTo(accepted.kafka());
+    void anExistingKafkaIsRefusedWithTheWayToMove() {
+        String kafka = TWO_NODES.replace("\"log\"", "\"server\"")
+                + "[kafka]\nbootstrap = \"localhost:9092\"\nmay_lose_saved_writes = true";
+        assertThatThrownBy(() -> read(kafka)).hasMessageContainingAll("existing Kafka", "tarn export", "tarn restore");
     }
 
     @Test

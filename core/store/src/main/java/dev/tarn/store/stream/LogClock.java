@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
-import dev.tarn.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param held the clock by which values expire, while records' limits keep it behind this one
  * @param unlimited what a record without an {@link ExpiryLimit} does here
  * @param skips the recent steps forward that the log has recorded
- * @param steadyMs for how much longer a long gap counts as a step. It runs out, so that a replica which began at a trim
- *     mark differs only on ids that are too old to matter
  */
 public record LogClock(
-        long latestMs,
-        ImmutableList<Peak> peaks,
-        @Nullable LogClock held,
-        Unlimited unlimited,
-        Skips skips,
-        long steadyMs) {
+        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held, Unlimited unlimited, Skips skips) {
     static final int TIME_BITS = 48;
     static final long MAX_MS = (1L << TIME_BITS) - 1;
     private static final long HELD = -1;
     private static final long UNKNOWN = -2;
     private static final long REQUIRED = -3;
-    private static final long STEADY = -4;
 
     public enum Unlimited {
         /** It expires values up to its append time, as in the logs of earlier releases. */
@@ -46,7 +37,7 @@ public record LogClock(
     public record Peak(long end, long ms) {}
 
     public LogClock(long latestMs, ImmutableList<Peak> peaks) {
-        this(latestMs, peaks, null, Unlimited.EXPIRES, Skips.NONE, 0);
+        this(latestMs, peaks, null, Unlimited.EXPIRES, Skips.NONE);
     }
 
     public static LogClock at(long latestMs) {
@@ -63,19 +54,14 @@ public record LogClock(
                 : stored.contains(new Peak(UNKNOWN, 0)) ? Unlimited.UNKNOWN : Unlimited.EXPIRES;
         ImmutableList<Peak> times = ImmutableList.copyOf(Iterables.filter(stored, peak -> peak.end() >= HELD));
         int split = Iterables.indexOf(times, peak -> peak.end() == HELD);
-        long steadyMs = stored.stream()
-                .filter(peak -> peak.end() == STEADY)
-                .mapToLong(Peak::ms)
-                .sum();
         return split < 0
-                ? new LogClock(latestMs, times, null, unlimited, Skips.stored(stored), steadyMs)
+                ? new LogClock(latestMs, times, null, unlimited, Skips.stored(stored))
                 : new LogClock(
                         latestMs,
                         times.subList(0, split),
                         new LogClock(times.get(split).ms(), times.subList(split + 1, times.size())),
                         unlimited,
-                        Skips.stored(stored),
-                        steadyMs);
+                        Skips.stored(stored));
     }
 
     /** The peaks, then the held clock's time and peaks, and then marks and skips, which earlier releases pass over. */
@@ -87,17 +73,13 @@ public record LogClock(
         if (unlimited != Unlimited.EXPIRES) {
             stored.add(new Peak(unlimited == Unlimited.HOLDS ? REQUIRED : UNKNOWN, 0));
         }
-        if (steadyMs > 0) {
-            stored.add(new Peak(STEADY, steadyMs));
-        }
+
         return stored.addAll(skips.toStored()).build();
     }
 
     /** For reading on from an offset whose last records this clock has not seen. */
     public LogClock afterGap() {
-        return unlimited == Unlimited.EXPIRES
-                ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN, skips, steadyMs)
-                : this;
+        return unlimited == Unlimited.EXPIRES ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN, skips) : this;
     }
 
     /** The clock by which values expire. */
@@ -133,17 +115,12 @@ public record LogClock(
     private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next, StreamRecord record) {
         LogClock log = step(offset, appendTimeMs);
         LogClock expiry = expiry().step(offset, expiryMs);
-        long gapMs = Math.max(0, log.latestMs - latestMs);
-        boolean mayBeStep = steadyMs > 0 && gapMs > Limits.STEADY_GAP_MS;
         return new LogClock(
                 log.latestMs,
                 log.peaks,
                 expiry.equals(log) ? null : expiry,
                 next,
-                mayBeStep
-                        ? skips.then(this, offset, log.latestMs, gapMs).latest()
-                        : skips.then(this, offset, log.latestMs, record.getSkippedMs()),
-                record.getSteady() ? Limits.STEADY_FOR_MS : Math.max(0, steadyMs - (mayBeStep ? 0 : gapMs)));
+                skips.then(this, offset, log.latestMs, record.getSkippedMs()));
     }
 
     /** Of the time and the peaks alone. */

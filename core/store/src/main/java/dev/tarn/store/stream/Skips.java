@@ -19,9 +19,6 @@ public record Skips(ImmutableList<Peak> totals, long highestMs) {
     /** Among a clock's stored peaks, this end marks {@code highestMs}, and those below it count down for the totals. */
     private static final long STORED_FROM = -16;
 
-    /** So many gaps take far longer than an id's window if they are real. */
-    private static final int MOST_GAPS = 64;
-
     static Skips stored(List<Peak> stored) {
         return stored.stream()
                 .filter(peak -> peak.end() == STORED_FROM)
@@ -46,19 +43,6 @@ public record Skips(ImmutableList<Peak> totals, long highestMs) {
 
     private static Peak mirrored(Peak peak) {
         return new Peak(STORED_FROM - peak.end(), peak.ms());
-    }
-
-    /** The writes before the latest gaps skip nothing, or a stream with gap after gap would keep its ids for ever. */
-    Skips latest() {
-        int dropped = totals.size() - MOST_GAPS;
-        return dropped <= 0
-                ? this
-                : new Skips(
-                        ImmutableList.<Peak>builder()
-                                .add(new Peak(totals.get(dropped - 1).end(), 0))
-                                .addAll(totals.subList(dropped, totals.size()))
-                                .build(),
-                        highestMs);
     }
 
     long since(long offset) {

@@ -2,21 +2,14 @@ package dev.tarn.store.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.Limits;
 import dev.tarn.store.Fixtures;
-import dev.tarn.store.ids.RecentIds;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class LogClockTest {
-    private static final long HOUR_MS = 3_600_000;
-    private static final StreamRecord WRITE = StreamRecord.getDefaultInstance();
-    private static final StreamRecord STEADY =
-            StreamRecord.newBuilder().setHeartbeat(true).setSteady(true).build();
-
     @Test
     void itGivesTheHighestTimeFromEachOffsetOnWhereverItBegan() {
         Random random = new Random(1);
@@ -66,87 +59,6 @@ class LogClockTest {
                 }
             }
         }
-    }
-
-    @Test
-    void aGapSoonAfterASteadyHeartbeatAgesNoId() {
-        LogClock clock = throughAChunk(LogClock.at(0).then(0, 1_000, STEADY, 1).then(1, 1_500, WRITE, 1));
-        clock = throughAChunk(clock.then(2, HOUR_MS, WRITE, 1)).then(3, 2 * HOUR_MS, WRITE, 1);
-        assertThat(clock.ageMs(1, 1_500)).isZero();
-
-        for (int second = 1; second <= 601; second++) {
-            assertThat(RecentIds.isInWindow(1, 1_500, clock)).isTrue();
-            clock = throughAChunk(clock.then(3 + second, 2 * HOUR_MS + 1_000L * second, STEADY, 1));
-        }
-        assertThat(RecentIds.isInWindow(1, 1_500, clock)).isFalse();
-    }
-
-    @Test
-    @KnownBug(value = "W90", failsWith = "an id of 590 s ago")
-    void norDoesAStepOfUnderTwentySeconds() {
-        LogClock clock = LogClock.at(0).then(0, 0, STEADY, 1);
-        for (int second = 1; second <= 590; second++) {
-            clock = clock.then(second, 15_000 + 1_000L * second, STEADY, 1);
-        }
-        assertThat(RecentIds.isInWindow(0, 0, clock)).as("an id of 590 s ago").isTrue();
-    }
-
-    @Test
-    @KnownBug(value = "W90", failsWith = "the id before the step")
-    void norDoesOneWhileNoServerHasLedForAMinute() {
-        LogClock clock = LogClock.at(0).then(0, 0, STEADY, 1);
-        for (int second = 1; second <= 70; second++) {
-            clock = clock.then(second, 1_000L * second, WRITE, 1);
-        }
-        assertThat(RecentIds.isInWindow(70, 70_000, clock.then(71, HOUR_MS, WRITE, 1)))
-                .as("the id before the step")
-                .isTrue();
-    }
-
-    @Test
-    void gapAfterGapKeepsNoIdForEver() {
-        LogClock clock = LogClock.at(0);
-        for (int minute = 0; minute < 100; minute++) {
-            clock = throughAChunk(clock.then(minute, 60_000L * minute, STEADY, 1));
-        }
-        assertThat(RecentIds.isInWindow(0, 0, clock)).isFalse();
-        assertThat(clock.storedPeaks()).hasSizeLessThan(70);
-    }
-
-    /** A cut keeps that much more than the window. Times go back too. */
-    @Test
-    void aClockThatBeganAtATrimMarkAgreesOnIdsFromAMinuteLaterAndNoAgeFalls() {
-        Random random = new Random(1);
-        int compared = 0;
-        for (int run = 0; run < 100; run++) {
-            long[] times = new long[200];
-            boolean[] forgotten = new boolean[times.length];
-            int first = 1 + random.nextInt(50);
-            int firstKept = times.length;
-            long steadyMs = 0;
-            LogClock whole = LogClock.at(0);
-            LogClock trimmed = LogClock.at(0);
-            times[0] = 100 * HOUR_MS;
-            for (int next = 1; next < times.length; next++) {
-                long gapMs = random.nextInt(2 + run % 20) == 0
-                        ? random.nextLong(-HOUR_MS / 4, HOUR_MS)
-                        : random.nextLong(20_000);
-                times[next] = times[next - 1] + gapMs;
-                StreamRecord record = random.nextInt(4) == 0 ? STEADY : WRITE;
-                whole = throughAChunk(whole.then(next, times[next], record, 1));
-                trimmed = next < first ? trimmed : trimmed.then(next, times[next], record, 1);
-                steadyMs += next > first && gapMs <= Limits.STEADY_GAP_MS ? Math.max(0, gapMs) : 0;
-                firstKept = steadyMs >= Limits.STEADY_FOR_MS ? Math.min(firstKept, next) : firstKept;
-                for (int offset = firstKept; offset <= next; offset++, compared++) {
-                    boolean known = RecentIds.isInWindow(offset, times[offset], whole);
-                    assertThat(RecentIds.isInWindow(offset, times[offset], trimmed))
-                            .isEqualTo(known);
-                    assertThat(known && forgotten[offset]).isFalse();
-                    forgotten[offset] = !known;
-                }
-            }
-        }
-        assertThat(compared).isGreaterThan(500_000);
     }
 
     private static LogClock throughAChunk(LogClock clock) {

@@ -192,7 +192,7 @@ class KubernetesIT {
                         dir + "/data/" + node.name()));
             }
         }
-        ClusterFile.write(file, new ClusterConfig(given.id(), nodes, given.security(), null));
+        ClusterFile.write(file, new ClusterConfig(given.id(), nodes, given.security()));
         return ClusterFile.read(file);
     }
 

@@ -135,20 +135,6 @@ public final class MemoryConnection implements Log, LogAdmin {
     }
 
     @Override
-    public boolean recordsSteps() {
-        return log.recordsSteps();
-    }
-
-    @Override
-    public CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs) {
-        return request(
-                ErrorCode.UNAVAILABLE,
-                () -> IntStream.range(0, partitions)
-                        .mapToObj(index -> log.partition(topic, index).timeFrom(timeMs))
-                        .toList());
-    }
-
-    @Override
     public CompletableFuture<Void> trim(Topic topic, List<Long> offsets) {
         return change(() -> {
             for (int partition = 0; partition < offsets.size(); partition++) {

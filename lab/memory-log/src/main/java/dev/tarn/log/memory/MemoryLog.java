@@ -25,7 +25,7 @@ public final class MemoryLog {
     private final Map<Topic, Stored> topics = new LinkedHashMap<>();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
     private volatile List<BrokerDisk> disks = List.of();
-    private volatile boolean recordsSteps = true;
+
     private long made;
 
     private record Stored(long identity, List<MemoryPartition> partitions) {}
@@ -43,15 +43,6 @@ public final class MemoryLog {
     /** One process's view of the log. Closing it, or giving it a fault, affects no other. */
     public MemoryConnection connect() {
         return new MemoryConnection(this, loop);
-    }
-
-    /** From now on it passes for an existing Kafka. */
-    public void recordNoSteps() {
-        recordsSteps = false;
-    }
-
-    boolean recordsSteps() {
-        return recordsSteps;
     }
 
     /** Loses saved records, which a real log must never do, to test that readers notice. */

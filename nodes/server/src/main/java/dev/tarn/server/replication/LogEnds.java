@@ -60,7 +60,7 @@ public final class LogEnds {
         void proven(long end, long asOfMs);
     }
 
-    /** @param logNodes none for an existing Kafka, which proves nothing */
+    /** @param logNodes none for a log in memory, which proves nothing */
     public LogEnds(Resources resources, String region, List<NodeConfig> logNodes) {
         this.region = region;
         this.resources = resources;

@@ -197,10 +197,6 @@ public final class LogReader {
             beat.setExpiry(expiry.next(replica.stream().state(), sentMs).toBuilder()
                     .setRequired(States.inFormat(host.state().get(), 3)));
         }
-        if (!host.resources().log().recordsSteps()
-                && States.inFormat(host.state().get(), StreamMarks.STEADY_FORMAT)) {
-            beat.setSteady(true).setFormat(StreamRecords.formatOf(beat));
-        }
         activity.when(
                 host.resources()
                         .log()

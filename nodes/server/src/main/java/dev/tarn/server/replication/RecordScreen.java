@@ -77,7 +77,7 @@ public final class RecordScreen {
         require(record.getFormat() == StreamRecords.formatOf(record), "is in a format that the cluster doesn't use");
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
-        require(StreamMarks.isTrulySteady(record, bytes) || !record.getSteady(), "is no leader's heartbeat");
+        require(!record.getSteady(), "is of another kind of log");
         MarkTable.validate(record);
         for (int i = 0; i < record.getMarksCount() && !schemasCurrent; i++) {
             if (FeedRules.precedesRestore(dataset, record.getMarks(i))) {

@@ -12,6 +12,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -52,6 +53,11 @@ final class Enrolment {
 
     /** Throws CONFLICT with the reason. */
     void require() throws InterruptedException {
+        Members noted = note.read();
+        if (noted.getLogRegionsCount() > 0 && noted.getLogNodesCount() == 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT, node.name() + " may not start. By its folder, " + ClusterFile.HAD_KAFKA);
+        }
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
             CompletableFuture<Optional<NodeConfig>> old = oldController(transport);
             for (int attempt = 1; ; attempt++) {

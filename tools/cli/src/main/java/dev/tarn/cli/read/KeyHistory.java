@@ -161,9 +161,7 @@ final class KeyHistory {
         idClock = idClock.then(
                 logged.offset(),
                 logged.appendTimeMs(),
-                StreamMarks.isTrueStep(record, logged.value()) || StreamMarks.isTrulySteady(record, logged.value())
-                        ? record
-                        : StreamRecord.getDefaultInstance(),
+                StreamMarks.isTrueStep(record, logged.value()) ? record : StreamRecord.getDefaultInstance(),
                 logged.epoch());
     }
 
