@@ -12,7 +12,6 @@ import dev.tarn.proto.PinCut;
 import dev.tarn.proto.StreamCut;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -91,7 +90,7 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
 
     private static CompletableFuture<?> pin(
             TarnClient client, Dataset dataset, List<Log.Saved> marks, Duration validFor) {
-        if (validFor.isZero() || !States.inFormat(client.admin().state(), 4)) {
+        if (validFor.isZero()) {
             return CompletableFuture.completedFuture(null);
         }
         PinCut.Builder pin = PinCut.newBuilder()

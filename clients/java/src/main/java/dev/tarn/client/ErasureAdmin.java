@@ -16,7 +16,6 @@ import dev.tarn.proto.TakeOverLedger;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.OtherLedgers;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.records.DatasetCodec;
 import java.util.ArrayList;
@@ -75,7 +74,7 @@ public final class ErasureAdmin {
 
     /** For the erasures of another ledger, whose dataset must have the same key and be placed by the same columns. */
     public CompletableFuture<Long> erase(Dataset dataset, List<KeyPrint> prints, Session session) {
-        States.requireFormat(admin.state(), 4, "An erasure");
+
         Limits.check("The number of an erasure's keys", prints.size(), Limits.KEYS_PER_REQUEST);
         session.bind(dataset);
         Erase.Builder erase = Erase.newBuilder()
@@ -108,7 +107,6 @@ public final class ErasureAdmin {
     public CompletableFuture<Long> takeOver(long ledger) {
         return admin.describe(name)
                 .thenCompose(dataset -> {
-                    States.requireFormat(admin.state(), 5, "Taking over another dataset's erasures");
                     TakeOverLedger.Builder takeover = TakeOverLedger.newBuilder()
                             .setDatasetId(dataset.getId())
                             .setSourceId(ledger)
@@ -132,9 +130,7 @@ public final class ErasureAdmin {
     /** Saves the erasures that the log has lost and replicas still know. Accepting a loss does that too, but doesn't report on it. */
     @Internal
     public CompletableFuture<ErasureReport> recover(Dataset dataset) {
-        return States.inFormat(admin.state(), 5)
-                ? call(Call.newBuilder().setRecoverErasures(dataset.getId()))
-                : CompletableFuture.completedFuture(ErasureReport.getDefaultInstance());
+        return call(Call.newBuilder().setRecoverErasures(dataset.getId()));
     }
 
     /** Fails with CONFLICT if an operator must first take over or leave a ledger. */
@@ -146,8 +142,7 @@ public final class ErasureAdmin {
     /** Saves keys that are erased only if the push comes to be served. */
     @Internal
     public CompletableFuture<?> propose(Dataset dataset, long pushId, List<KeyPrint> prints) {
-        // An earlier release's controller would erase them at once.
-        States.requireFormat(admin.state(), 5, "Restoring a backup's erasures");
+
         return call(Call.newBuilder()
                 .setErase(Erase.newBuilder()
                         .setDatasetId(dataset.getId())

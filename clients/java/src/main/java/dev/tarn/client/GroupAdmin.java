@@ -140,15 +140,12 @@ public final class GroupAdmin {
                 .thenApply(after -> States.currentVersion(after).getNumber());
     }
 
-    /** The command names all members, since it needs the write right on each. A controller of 0.4.0 knows no such command. */
+    /** The command names all members, since it needs the write right on each. */
     CompletableFuture<Dataset> endTrial(Dataset tried, AbortPush.Builder abort) {
         Command.Builder command = Command.newBuilder().setAbortPush(abort);
         List<String> names = Groups.names(members(admin.state()));
-        return States.inFormat(admin.state(), 5)
-                ? submit(names, command)
-                        .thenApply(state ->
-                                States.requireDataset(state, tried.getSpec().getName(), tried.getId()))
-                : admin.change(tried, command);
+        return submit(names, command)
+                .thenApply(state -> States.requireDataset(state, tried.getSpec().getName(), tried.getId()));
     }
 
     /**
@@ -167,7 +164,7 @@ public final class GroupAdmin {
             long from = ifVersion != null
                     ? ifVersion
                     : States.currentVersion(members.get(0)).getNumber();
-            return submit(Groups.names(members), VersionAdmin.rollback(admin.state(), from, to, keepPatches))
+            return submit(Groups.names(members), VersionAdmin.rollback(from, to, keepPatches))
                     .thenCompose(state -> awaitServed(state, from + 1));
         });
     }

@@ -115,8 +115,7 @@ public final class VersionAdmin {
     public CompletableFuture<Long> rollBack(@Nullable Long to, boolean keepPatches) {
         return describe().thenCompose(dataset -> {
             long from = States.currentVersion(dataset).getNumber();
-            return admin.change(dataset, rollback(admin.state(), from, to, keepPatches))
-                    .thenCompose(changed -> awaitServed(from + 1));
+            return admin.change(dataset, rollback(from, to, keepPatches)).thenCompose(changed -> awaitServed(from + 1));
         });
     }
 
@@ -135,14 +134,10 @@ public final class VersionAdmin {
         });
     }
 
-    static Command.Builder rollback(ClusterState state, long from, @Nullable Long to, boolean keepPatches) {
+    static Command.Builder rollback(long from, @Nullable Long to, boolean keepPatches) {
         Command.Builder command = Command.newBuilder().setRollBackFrom(from).setKeepsPatches(keepPatches);
-        if (keepPatches) {
-            // An earlier release's controller would undo a patch.
-            States.requireFormat(state, 5, "A rollback that keeps patches");
-        }
         if (to != null) {
-            States.requireUpgraded(state, "A rollback to a given version");
+
             command.setRollBackTo(to);
         }
         return command;
@@ -201,7 +196,7 @@ public final class VersionAdmin {
 
     private CompletableFuture<Dataset> submit(Dataset dataset, Command.Builder command) {
         if (ifVersion != null) {
-            States.requireFormat(admin.state(), 4, "if_version");
+
             command.setIfVersion(ifVersion);
         }
         return admin.change(dataset, command);

@@ -161,9 +161,6 @@ public final class AsOf {
 
     /** JSON Lines of a version don't say which events they have, and any guess could drop a late one or count it twice. */
     private static void requireEventTimes(Exported exported, TarnClient client, Dataset dataset) {
-        if (exported.hasEventsNotedBeforeMs()) {
-            States.requireFormat(client.admin().state(), 5, "Loading a backup of a patched version");
-        }
         if (exported.hasWrites()
                 && !exported.hasAsOfMs()
                 && (exported.getTakesEventTimes()

@@ -176,13 +176,6 @@ public final class Inheritance {
         }
         keys = left.stream().flatMap(source -> readIfAllowed(source).stream()).reduce(inherited, ErasedKeys::and);
         boolean bringsAny = !inherited.isEmpty() && inherited.countBeyond(own()) > 0;
-        if (bringsAny || !doubted.isEmpty()) {
-            States.requireFormat(state, 5, "Loading the export of a dataset with erasures");
-        }
-        if (!States.inFormat(state, 5)) {
-            sources.clear();
-            return;
-        }
         try {
             check(doubted);
         } catch (TarnException e) {
@@ -211,7 +204,6 @@ public final class Inheritance {
                     && !dataset.getSettledLedgersList().contains(id)
                     && !byLedger.containsKey(id)
                     && OtherLedgers.spellKeysAlike(spec, dataset.getSpec())
-                    && States.inFormat(state, 5)
                     && exports.stream().anyMatch(export -> mayBeOf(export, id, spec))) {
                 readIfAllowed(id)
                         .ifPresent(erased -> byLedger.put(id, new SuspectKeys.Suspect(KeyPlacement.of(spec), erased)));

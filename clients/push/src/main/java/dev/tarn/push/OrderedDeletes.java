@@ -52,8 +52,7 @@ final class OrderedDeletes {
                 || States.dataset(state, dataset.getId())
                         .flatMap(now -> States.push(now, seal.getPushId()))
                         .filter(DeleteRules::isRestore)
-                        .isPresent()
-                || !States.inFormat(state, 3)) {
+                        .isPresent()) {
             return CompletableFuture.completedFuture(seal);
         }
         OrderedDeletes deletes = new OrderedDeletes(

@@ -136,13 +136,7 @@ public final class PushJob {
         long pushId = client.admin().newId();
         return client.admin()
                 .describe(dataset)
-                .thenCompose(found -> {
-                    if (!options.equals(PushOptions.DEFAULT)) {
-                        // An earlier release's controller would take a patch for a full push.
-                        States.requireFormat(client.admin().state(), 4, "A patch, a label or a run's id");
-                    }
-                    return asOf.request(client, found);
-                })
+                .thenCompose(found -> asOf.request(client, found))
                 .thenCompose(request -> client.admin()
                         .beginPush(
                                 dataset,
@@ -263,8 +257,6 @@ public final class PushJob {
     /** Begins the layer with what a backup has beyond rows. It needs the admin right. Seal it before this push. */
     @Internal
     public CompletableFuture<PushJob> beginDeltas() {
-        // An earlier release's controller would take it for a full push.
-        States.requireFormat(admin.state(), 4, "Restoring a backup's streamed writes");
         long id = admin.newId();
         return admin.beginPush(
                         name(),
@@ -420,10 +412,6 @@ public final class PushJob {
         if (target.patch()
                 || States.push(dataset, target.pushId()).filter(Push::hasOver).isPresent()) {
             // The layers beneath keep their own.
-            return CompletableFuture.completedFuture(seal);
-        }
-        if (deltas != null && !States.inFormat(admin.state(), 5)) {
-            // Nothing else marks a restore yet.
             return CompletableFuture.completedFuture(seal);
         }
         SealPush earlier = withDeletes.get(seal);

@@ -73,8 +73,8 @@ public record TaskResult(
         for (int partition = 0; partition < partitions; partition++) {
             manifest.addPartitions(totals[partition].toManifest(endOffsets[partition]));
         }
-        return manifest.setDeletedKeys(
-                        results.stream().mapToLong(TaskResult::deletes).sum())
+        return manifest.setCompressed(compressed)
+                .setDeletedKeys(results.stream().mapToLong(TaskResult::deletes).sum())
                 .setFormerRowsChecksum(
                         results.stream().mapToLong(TaskResult::formerChecksum).sum())
                 .setRowsChecksum(

@@ -24,8 +24,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
 public final class KafkaClients {
-    /** Programs from before release 0.4.0 have ids without it. */
-    public static final String ID_PREFIX = "tarn-";
+    private static final String ID_PREFIX = "tarn-";
 
     private static final int ADMIN_TIMEOUT_MS = 15_000;
     private static final long BULK_SILENCE_MS = 3_000;

@@ -80,7 +80,7 @@ final class RequestAuthorizer implements CallHandler, GetService {
         return new TarnException(
                 caller == null ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
                 "The certificate " + certificate().getSubjectX500Principal().getName()
-                        + " has expired or been withdrawn, or this node's access.json is older than it");
+                        + " has expired or been withdrawn, or needs `tarn security renew` after an upgrade, or this node's access.json is older than it");
     }
 
     @Override

@@ -105,10 +105,7 @@ final class ServedConnection extends Frames.Reader {
         Exchange exchange = new Exchange(context, id);
         try {
             checkUnsent(context, MAX_UNSENT_BYTES);
-            // The answer to its polls is what stops its writes, which go straight to the log.
-            if (isOldProgram
-                    && (type != Frames.CALL
-                            || !Frames.parse(Call.parser(), body).hasSyncState())) {
+            if (isOldProgram && !(type == Frames.CALL && learnsOfItsRefusal(Frames.parse(Call.parser(), body)))) {
                 throw OldPrograms.refusal();
             }
             switch (type) {
@@ -127,6 +124,11 @@ final class ServedConnection extends Frames.Reader {
         } catch (RuntimeException e) {
             exchange.fail(TarnException.from(e));
         }
+    }
+
+    /** The answer to a poll stops an old client's writes, which go straight to the log. The answer to a check-in stops an old node. */
+    private static boolean learnsOfItsRefusal(Call call) {
+        return call.hasSyncState() || call.hasCheckIn();
     }
 
     private static void checkUnsent(ChannelHandlerContext context, int maxBytes) {

@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransportTest {
     private static final ClusterConfig CLUSTER = new ClusterConfig("one", List.of());
@@ -192,11 +194,12 @@ class TransportTest {
     }
 
     /** W666, W667 and S636. A hello of release 0.3.0 has the id 0. */
-    @Test
-    void refusesAProgramWhoseHelloNamesNoFormat() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void refusesAProgramWhoseHelloNamesNoFormatOrAnOldOne(int format) throws IOException {
         ByteBuf out = Unpooled.buffer();
         Frames.writeHello(out, CLUSTER.id());
-        out.setInt(Frames.HEADER_BYTES - Integer.BYTES, 0);
+        out.setInt(Frames.HEADER_BYTES - Integer.BYTES, format);
         Frames.writeCall(
                 out,
                 1,
@@ -211,7 +214,7 @@ class TransportTest {
             assertThat(Reply.parseFrom(socket.getInputStream().readNBytes(length))
                             .getFailure()
                             .getMessage())
-                    .contains("from before release 0.4.0");
+                    .contains("release 0.4.0 or earlier");
         }
     }
 

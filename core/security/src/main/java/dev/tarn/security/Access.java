@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The users, their rights, and which of their credentials still count. It holds no secret. Immutable. */
 public final class Access {
@@ -37,7 +38,9 @@ public final class Access {
     record Document(int format, Map<String, User> users) {}
 
     private final SortedMap<String, User> users;
-    private final Set<String> gateways;
+    /** Null once a certificate must state its role. */
+    private final @Nullable Set<String> gateways;
+
     private final Map<Subject, Caller> bySubject = new HashMap<>();
     private final Map<String, Caller> byPassword = new HashMap<>();
 
@@ -45,7 +48,7 @@ public final class Access {
         this(users, Set.of());
     }
 
-    private Access(Map<String, User> users, Set<String> gateways) {
+    private Access(Map<String, User> users, @Nullable Set<String> gateways) {
         this.gateways = gateways;
         this.users = Collections.unmodifiableSortedMap(new TreeMap<>(users));
         users.forEach((name, user) -> {
@@ -67,9 +70,14 @@ public final class Access {
         return new Access(JSON.treeToValue(root, Document.class).users());
     }
 
-    /** A certificate from before release 0.3.0 doesn't say that it is a gateway's, so the cluster file must. */
+    /** Until the upgrade has ended, a node's certificate that states no role is a gateway's if it has one of these names. */
     Access withGateways(Set<String> names) {
         return new Access(users, names);
+    }
+
+    /** A node's certificate that states no role counts as withdrawn, since it may be that of a gateway which no file names. */
+    Access withStatedRolesOnly() {
+        return new Access(users, null);
     }
 
     String toJson() throws JsonProcessingException {
@@ -83,10 +91,14 @@ public final class Access {
     /** The holder of a certificate that TLS has verified. Empty if it has been withdrawn. */
     public Optional<Caller> withSubject(String distinguishedName) {
         return Subject.parse(distinguishedName)
-                .map(subject -> subject.isNode()
-                        ? new Caller(
-                                subject.name(), !subject.isGateway() && !gateways.contains(subject.name()), Rights.ALL)
-                        : bySubject.get(subject));
+                .map(subject -> subject.isNode() ? node(subject) : bySubject.get(subject));
+    }
+
+    private @Nullable Caller node(Subject subject) {
+        if (subject.statesRole()) {
+            return new Caller(subject.name(), !subject.isGateway(), Rights.ALL);
+        }
+        return gateways == null ? null : new Caller(subject.name(), !gateways.contains(subject.name()), Rights.ALL);
     }
 
     public Optional<Caller> withPassword(String password) {

@@ -86,10 +86,10 @@ public final class Authority {
     }
 
     private static boolean fits(X509Certificate certificate, NodeConfig node) throws GeneralSecurityException {
-        boolean gateway = Subject.parse(certificate.getSubjectX500Principal().getName())
-                .filter(Subject::isGateway)
-                .isPresent();
-        return gateway == (node.role() == Role.GATEWAY) && Certificates.covers(certificate, hosts(node));
+        return Subject.of(certificate)
+                        .filter(subject -> subject.statesRole() && subject.isGateway() == (node.role() == Role.GATEWAY))
+                        .isPresent()
+                && Certificates.covers(certificate, hosts(node));
     }
 
     public Access access() throws IOException {

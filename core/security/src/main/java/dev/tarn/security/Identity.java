@@ -16,6 +16,11 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
                 Pem.certificates(pem).get(0));
     }
 
+    /** False for a node's certificate that an earlier release made, unless that marked it as a gateway's. */
+    public boolean statesRole() {
+        return Subject.of(certificate).filter(Subject::statesRole).isPresent();
+    }
+
     String toPem() throws GeneralSecurityException {
         return Pem.encode(Pem.KEY, key.getEncoded()) + Pem.encode(Pem.CERTIFICATE, certificate.getEncoded());
     }

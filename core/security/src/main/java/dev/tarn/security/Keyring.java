@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,6 +33,9 @@ public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
     private static final String NODE_KEY_VARIABLE = "TARN_NODE_KEY";
     private static final Map<SecurityConfig, Keyring> OPEN = new ConcurrentHashMap<>();
+    /** By their files alone, since Kafka's connections have a keyring of their own. */
+    private static final Set<Path> REQUIRING_ROLES = ConcurrentHashMap.newKeySet();
+
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
                     .setDaemon(true)
@@ -69,6 +73,13 @@ public final class Keyring {
     /** Throws if the files were made for another cluster. */
     public void requireCluster(String clusterId) {
         AuthorityName.requireCluster(keys.authorities(), clusterId, config.dir());
+    }
+
+    /** From now on this node gives no rights to a node's certificate that states no role, and closes such connections. */
+    public void requireStatedRoles() {
+        if (REQUIRING_ROLES.add(ownFile())) {
+            OPEN.values().forEach(Keyring::reload);
+        }
     }
 
     /** Calls {@code close} once the peer no longer counts. If that refers to the engine, call {@link #forget} too. */
@@ -144,12 +155,16 @@ public final class Keyring {
             String own = SecurityFolder.readSecret(ownFile());
             String trusted = Files.readString(folder.trusted());
             String users = config.isNode() ? Files.readString(folder.access()) : "";
-            String text = own + trusted + users;
+            boolean requiresRoles = REQUIRING_ROLES.contains(ownFile());
+            String text = own + trusted + users + requiresRoles;
             if (earlier != null && text.equals(loadedText)) {
                 return earlier;
             }
             Access access = config.isNode() ? Access.parse(users).withGateways(config.gateways()) : Access.NO_USERS;
-            Keys loaded = new Keys(Identity.parse(own), Pem.certificates(trusted), access);
+            Keys loaded = new Keys(
+                    Identity.parse(own),
+                    Pem.certificates(trusted),
+                    requiresRoles ? access.withStatedRolesOnly() : access);
             check(loaded);
             loadedText = text;
             return loaded;

@@ -2,6 +2,7 @@ package dev.tarn.security;
 
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,15 +16,31 @@ import javax.security.auth.x500.X500Principal;
 record Subject(String name, boolean isNode, String credential) {
     private static final Pattern TEXT = Pattern.compile("CN=([\\w.-]+),OU=(node|user),UID=([0-9a-f]+)");
 
-    /** A gateway's credential is a byte longer than other nodes'. Earlier releases would refuse a unit of its own. */
-    private static final Pattern GATEWAY = Pattern.compile("[0-9a-f]{16}00");
+    /** A last byte of a node's credential states its role. Earlier releases would refuse a unit of its own. */
+    private static final int UNMARKED_DIGITS = 16;
+
+    private static final String GATEWAY = "00";
+    private static final String OTHER_NODE = "01";
 
     static Subject of(NodeConfig node, String id) {
-        return new Subject(node.name(), true, node.role() == Role.GATEWAY ? id + "00" : id);
+        return new Subject(node.name(), true, id + (node.role() == Role.GATEWAY ? GATEWAY : OTHER_NODE));
     }
 
     boolean isGateway() {
-        return isNode && GATEWAY.matcher(credential).matches();
+        return isMarked(GATEWAY);
+    }
+
+    /** Before release 0.6.0 only a gateway's certificate did, and before 0.3.0 no node's. */
+    boolean statesRole() {
+        return !isNode || isGateway() || isMarked(OTHER_NODE);
+    }
+
+    private boolean isMarked(String mark) {
+        return isNode && credential.length() == UNMARKED_DIGITS + mark.length() && credential.endsWith(mark);
+    }
+
+    static Optional<Subject> of(X509Certificate certificate) {
+        return parse(certificate.getSubjectX500Principal().getName());
     }
 
     /** From the form that {@link X500Principal#getName()} gives. */

@@ -2,11 +2,11 @@ package dev.tarn.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OldGatewayTest {
-    private Access access;
+    private Keyring keyring;
+    private SecurityFolder folder;
 
     @BeforeEach
     void secureACluster(@TempDir Path dir) throws Exception {
@@ -23,7 +24,8 @@ class OldGatewayTest {
         ClusterConfig cluster = new ClusterConfig(
                 plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.votersPerRegion());
         new Authority(cluster).init();
-        access = Keyring.of(cluster.asNode("server").security()).keys().access();
+        folder = new Authority(cluster).folder();
+        keyring = Keyring.of(cluster.asNode("server").security());
     }
 
     @Test
@@ -32,17 +34,54 @@ class OldGatewayTest {
         assertThat(hasANodesRights("gateway")).isFalse();
     }
 
+    /** O9. Nothing tells such a certificate from that of a server which has yet to join. */
     @Test
-    @KnownBug(value = "O9", failsWith = "a node's rights")
-    void norHasThatOfAGatewayWhichTheFileLeavesOut() {
-        assertThat(hasANodesRights("unlisted-gateway")).as("a node's rights").isFalse();
+    void afterTheUpgradeNoUnmarkedCertificateHasAnyRights() {
+        Keyring kafkas = Keyring.of(new SecurityConfig(folder.dir().toString(), "server", true));
+
+        keyring.requireStatedRoles();
+
+        for (Keyring ring : List.of(keyring, kafkas)) {
+            for (String name : List.of("unlisted-gateway", "gateway", "server")) {
+                assertThat(ring.keys().access().withSubject(unmarked(name)))
+                        .as(name)
+                        .isEmpty();
+            }
+        }
     }
 
-    /** The subject is as release 0.2.0 named every node. */
+    @Test
+    void newCertificatesKeepTheirRolesThen() throws Exception {
+        keyring.requireStatedRoles();
+
+        assertThat(holderOfFile("server").isNode()).isTrue();
+        assertThat(holderOfFile("gateway").isNode()).isFalse();
+        assertThat(holderOfFile("gateway").rights()).isEqualTo(Rights.ALL);
+    }
+
+    @Test
+    void anUnmarkedCertificateThatEndsLikeAMarkStatesNothing() {
+        assertThat(new Subject("server", true, "0123456789abcd01").statesRole()).isFalse();
+        assertThat(new Subject("server", true, "0123456789abcd00").isGateway()).isFalse();
+    }
+
+    private Caller holderOfFile(String node) throws Exception {
+        Identity identity = Identity.parse(Files.readString(folder.identity(node, true)));
+        assertThat(identity.statesRole()).isTrue();
+        return keyring.keys().holderOf(identity.certificate()).orElseThrow();
+    }
+
     private boolean hasANodesRights(String name) {
-        return access.withSubject("CN=" + name + ",OU=node,UID=0123456789abcdef")
+        return keyring.keys()
+                .access()
+                .withSubject(unmarked(name))
                 .filter(Caller::isNode)
                 .isPresent();
+    }
+
+    /** As release 0.2.0 named every node. */
+    private static String unmarked(String name) {
+        return "CN=" + name + ",OU=node,UID=0123456789abcdef";
     }
 
     private static NodeConfig node(String name, Role role) {

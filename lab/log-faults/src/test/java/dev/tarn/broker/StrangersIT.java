@@ -73,13 +73,16 @@ class StrangersIT {
         assertThat(KafkaLogIT.read(cursor, 1).getFirst().offset()).isEqualTo(2);
     }
 
-    /** A writer from before release 0.4.0 has Kafka's default id too. */
+    /** S615. A writer of 0.4.0 names format 4 in its id, and an earlier one has Kafka's default id. No id excuses a missing stamp. */
     @Test
-    void aWriteOfAProgramThatNamesNoReleaseIsRefused() throws Exception {
+    void aWriteWithoutAStampIsRefused() throws Exception {
         Topic topic = create(4);
         byte[] write = StreamRecord.newBuilder().setDelete(true).build().toByteArray();
-        try (Producer<byte[], byte[]> old = producer(Map.of())) {
-            assertThatThrownBy(old.send(record(topic, write))::get).hasMessageContaining("before release 0.4.0");
+        for (String id : List.of("producer-1", "tarn-4-1", "tarn-6-1")) {
+            try (Producer<byte[], byte[]> old = producer(Map.of("client.id", id))) {
+                assertThatThrownBy(old.send(record(topic, write))::get, id)
+                        .hasMessageContaining("release 0.4.0 or earlier");
+            }
         }
         assertThat(log.append(topic, 0, write).get()).isZero();
     }

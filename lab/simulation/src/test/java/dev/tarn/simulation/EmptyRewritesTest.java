@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -15,6 +14,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.UpgradeWaits;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskWriter;
@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A partition of a compressed push needs the dictionary even without rows, since its checkpoints are compressed too. */
 class EmptyRewritesTest {
     private static final String NAME = "bytes";
+    private static final String REFUSED = "refused";
     private static final byte[] VALUE = new byte[1_000];
 
     @ParameterizedTest
@@ -44,6 +45,7 @@ class EmptyRewritesTest {
             quiet.rebuildAll();
             quiet.runFor(20_000);
 
+            assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).isEmpty();
             Dataset dataset = quiet.await(quiet.admin().describe(NAME));
             for (int partition = 0; partition < 4; partition++) {
                 assertThat(hasDictionary(quiet, dataset, partition))
@@ -60,9 +62,9 @@ class EmptyRewritesTest {
         });
     }
 
+    /** W1367. */
     @Test
-    @KnownBug(value = "W1367", failsWith = "a value after two rewrites")
-    void soItDoesIfTheLastReleaseRewroteItAgainFromACopyWithoutTheDictionary() {
+    void aPartitionThatHasLostItsDictionaryIsRefusedAndHoldsTheFormatBackUntilANewPush() {
         Quiet.play(quiet -> {
             pushOneRowAndGrow(quiet);
             List<byte[]> keys = writeIntoACheckpoint(quiet);
@@ -77,12 +79,50 @@ class EmptyRewritesTest {
             quiet.runFor(20_000);
 
             RawDataset bytes = quiet.client.tarn().raw(NAME);
-            for (byte[] key : keys) {
-                assertThat(quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)).value())
-                        .as("a value after two rewrites")
-                        .isEqualTo(VALUE);
-            }
+            List<Object> answers = keys.stream()
+                    .map(key -> quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)
+                            .<Object>handle((read, failure) -> failure == null ? read.value() : REFUSED)))
+                    .toList();
+            assertThat(answers)
+                    .as("a value after two rewrites")
+                    .allSatisfy(answer -> assertThat(answer).isIn(VALUE, REFUSED))
+                    .contains(REFUSED);
+            assertThat(UpgradeWaits.ofDatasets(quiet.admin().state()))
+                    .singleElement()
+                    .asString()
+                    .contains("Push bytes again");
+
+            push(quiet, keys);
+            quiet.runFor(20_000);
+
+            assertThat(quiet.await(bytes.getAllAsync(keys, ReadOptions.DEFAULT)).values())
+                    .containsOnly(VALUE);
+            assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).isEmpty();
         });
+    }
+
+    @Test
+    void aPlainPushThatAnEarlierReleaseRewroteHoldsNothingBack() {
+        Quiet.play(quiet -> {
+            create(quiet);
+            push(quiet, List.of(new byte[] {1}));
+            grow(quiet);
+            List<byte[]> keys = writeIntoACheckpoint(quiet);
+            endEmptyPartitionsAtZero(quiet, true);
+            quiet.runFor(5_000);
+
+            assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).isEmpty();
+            assertThat(quiet.await(quiet.client.tarn().raw(NAME).getAllAsync(keys, ReadOptions.DEFAULT))
+                            .values())
+                    .containsOnly(VALUE);
+        });
+    }
+
+    private static void push(Quiet quiet, List<byte[]> keys) {
+        PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), NAME));
+        TaskWriter task = job.newTask(1 << 20);
+        keys.forEach(key -> task.put(key, VALUE));
+        quiet.await(job.commit(List.of(quiet.await(task.finish()))));
     }
 
     private static List<byte[]> writeIntoACheckpoint(Quiet quiet) {
@@ -106,7 +146,7 @@ class EmptyRewritesTest {
                 .hasDictionary();
     }
 
-    private static void pushOneRowAndGrow(Quiet quiet) {
+    private static void create(Quiet quiet) {
         DatasetSpec spec = DatasetSpec.newBuilder()
                 .setName(NAME)
                 .setPartitions(1)
@@ -114,11 +154,19 @@ class EmptyRewritesTest {
                 .setRetireMs(2_000)
                 .build();
         quiet.await(quiet.admin().createDataset(spec, null));
+    }
+
+    private static void pushOneRowAndGrow(Quiet quiet) {
+        create(quiet);
         PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), NAME));
         quiet.await(job.compress(new Sample()));
         TaskWriter task = job.newTask(1 << 20);
         task.put(new byte[] {1}, VALUE);
         quiet.await(job.commit(List.of(quiet.await(task.finish()))));
+        grow(quiet);
+    }
+
+    private static void grow(Quiet quiet) {
         quiet.await(quiet.admin().grow(NAME, 4, Duration.ofMinutes(1)));
         quiet.runFor(20_000);
     }
@@ -130,7 +178,12 @@ class EmptyRewritesTest {
                 .filter(push -> push.getRewrites() != 0)
                 .findFirst()
                 .orElseThrow();
-        Manifest.Builder rows = rewrite.getManifest().toBuilder().setCountsDictionary(!mayBeMended);
+        Manifest.Builder rows = rewrite.getManifest().toBuilder()
+                .setCountsDictionary(!mayBeMended)
+                .setCompressed(false);
+        if (mayBeMended) {
+            rows.clearCompressed();
+        }
         rows.getPartitionsBuilderList().stream()
                 .filter(partition -> partition.getKeys() == 0)
                 .forEach(partition -> partition.setEndOffset(0));

@@ -7,13 +7,11 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
-import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
-import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SetSettings;
@@ -25,7 +23,6 @@ import dev.tarn.push.PushOptions;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.store.stream.StreamChunk;
 import dev.tarn.verify.history.Keys;
 import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
@@ -202,33 +199,6 @@ class OriginsTest {
 
             send(quiet, Sender.IDS, 0, 310);
             assertAllRead(quiet, 1_310);
-        });
-    }
-
-    @Test
-    void anEmbeddedReaderOfTheLastReleaseIsFedUntilTheFirstSuchWrite() {
-        play(DatasetSpec.newBuilder(), quiet -> {
-            sendWhatSurvives(quiet, Sender.IDS);
-            quiet.restore(quiet.backUp());
-            FetchStream.Builder fetch = FetchStream.newBuilder()
-                    .setDatasetId(quiet.dataset().getId())
-                    .setFormat(StreamChunk.FORMAT)
-                    .setRecordFormat(4)
-                    .setEmbedded(true);
-            Runnable readOn = () -> {
-                while (fetch.getFrom() < quiet.logEnd()) {
-                    fetch.setFrom(
-                            StreamChunk.parse(quiet.callServer(Call.newBuilder().setFetchStream(fetch))
-                                            .getStreamReply()
-                                            .getChunk())
-                                    .to());
-                }
-            };
-            quiet.runFor(2_000);
-            readOn.run();
-
-            send(quiet, Sender.IDS, 0, 1);
-            assertThatThrownBy(readOn::run).hasStackTraceContaining("A program of release 0.4.0");
         });
     }
 

@@ -1,7 +1,6 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.client.ReadOptions;
@@ -93,17 +92,6 @@ class PatchDeletesTest {
             if (pushedOver) {
                 pushAnotherKey(quiet, quiet.begin(quiet.cut()));
             }
-        });
-    }
-
-    @Test
-    void aReaderOfTheLastReleaseIsRefusedSuchABackup() {
-        assertOlderPutReads(Quiet.ABSENT, quiet -> {
-            delete(quiet, beginPatch(quiet));
-            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
-            assertThat(OldReadersTest.readsOf(quiet, 4))
-                    .allSatisfy(call ->
-                            assertThatThrownBy(() -> quiet.callServer(call)).hasStackTraceContaining("release 0.4.0"));
         });
     }
 

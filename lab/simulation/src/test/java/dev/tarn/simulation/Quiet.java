@@ -7,19 +7,15 @@ import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.Priority;
-import dev.tarn.protocol.state.Snapshots;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
@@ -28,8 +24,6 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
 import dev.tarn.verify.traffic.FreshCut;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -232,18 +226,5 @@ final class Quiet {
         return await(world.network
                 .transport(client.process())
                 .call(servers().getFirst().config.address(), call.build(), 10_000));
-    }
-
-    /** As a program of release 0.4.0 gets it. */
-    ClusterState stateOfLastRelease() {
-        SyncState.Builder poll =
-                SyncState.newBuilder().setPosition(LogPosition.newBuilder().setKnownFormat(4));
-        try {
-            return Snapshots.decode(callServer(Call.newBuilder().setSyncState(poll))
-                    .getStateUpdate()
-                    .getSnapshot());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -18,7 +18,21 @@ import java.util.stream.Stream;
 record Datasets(StoredCluster cluster) {
     static final int PUSHED_KEYS = 3000;
     static final int STREAMED_KEYS = 120;
+    static final int LONG_ROWS = 20;
+    static final String THOUSAND = "{'key':0,'add':{'n':1000},'id':'thousand'}";
     static final String ONCE = "{'key':1,'add':{'visits':100},'id':'once'}";
+
+    /** Its text shrinks when it is compressed. */
+    static String longRow(String key) {
+        return "{" + key + "'text':'" + "tarn ".repeat(200) + "'}";
+    }
+
+    /** Additions to the keys 0 and 1 of "timed", from after its push and before its patch. */
+    static String[] lateEvents() {
+        return IntStream.range(0, 2)
+                .mapToObj(key -> "{'key':" + key + ",'add':{'n':10},'at':'2023-12-29T12:00:00Z'}")
+                .toArray(String[]::new);
+    }
 
     /** Returns the name of a new file with those lines. */
     String file(String name, Stream<String> lines) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tarn.upgrade;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** What a fixture's datasets read as. A test changes the fields as it writes. */
@@ -9,6 +10,7 @@ final class Expected {
     String night = "second";
     int visits = 116;
     int model = 2;
+    int timed = 11;
     long ingested = 2;
     long sparked = 2 * SparkJob.ROWS_PER_BATCH;
 
@@ -42,6 +44,14 @@ final class Expected {
             names.addAll(List.of("left", "right", "grown"));
             assertGroup(datasets);
             datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
+        }
+        if (format >= 5) {
+            names.addAll(List.of("rewound", "counted", "timed", "rewritten", "heir"));
+            datasets.assertRows("rewound", "{'n':10}", "{'n':3}", "{'n':2}", "{'n':2}");
+            datasets.assertRows("counted", "{'n':1111}", "{'n':111}", "{'n':111}", "{'n':111}");
+            datasets.assertRows("timed", "{'n':" + timed + "}", "{'n':3}", "{'n':1}", "{'n':1}");
+            datasets.assertRows("rewritten", Collections.nCopies(Datasets.LONG_ROWS, Datasets.longRow("")));
+            datasets.assertRows("heir", "{'n':1}", "{'n':1}", "null", "null");
         }
         return names;
     }

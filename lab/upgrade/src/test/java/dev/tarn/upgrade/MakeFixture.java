@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -108,6 +109,13 @@ final class MakeFixture {
             fillGroup();
             fillGrown();
             tarn("export", "ingested", "ingested.backup");
+        }
+        if (format >= 5) {
+            fillRewound();
+            fillRestored();
+            fillPatchedBackup();
+            fillRewritten();
+            fillHeir();
         }
         // Long enough for the last writes to expire, and for each replica to save what it has.
         Thread.sleep(10_000);
@@ -247,6 +255,64 @@ final class MakeFixture {
         tarn("erase", "grown", "3");
     }
 
+    /** Its pushes and its patch take their time from the dataset's rewind, so the write counts over them. */
+    private void fillRewound() throws Exception {
+        create("rewound", "--partitions=2", "--rewind=1h");
+        tarn("push", "rewound", datasets.fourKeys(1));
+        datasets.write("rewound", "{'key':0,'value':{'n':10}}");
+        tarn("push", "rewound", datasets.fourKeys(2));
+        tarn("push", "rewound", datasets.file("one.jsonl", Stream.of("{'id':1,'n':3}")), "--patch");
+    }
+
+    /** The backup has an unnamed input and a write's id. A feed's run is taken back with it and sent again, and a loss is accepted. */
+    private void fillRestored() throws Exception {
+        create("counted", "--partitions=2");
+        tarn("push", "counted", datasets.fourKeys(1));
+        tarn("write", "counted", datasets.fourKeys(10), "--add=n");
+        datasets.write("counted", Datasets.THOUSAND);
+        tarn("export", "counted", "counted.backup");
+        tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
+        tarn("restore", "counted", "counted.backup", "--confirm");
+        tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
+        datasets.write("counted", Datasets.THOUSAND);
+        tarn("dataset", "accept-loss", "counted", "--confirm");
+    }
+
+    /** Key 1 has the events of a day more than the others, and its backup says so. */
+    private void fillPatchedBackup() throws Exception {
+        create("timed", "--partitions=2");
+        tarn("push", "timed", datasets.fourKeys(1), "--as-of=2023-12-29T00:00:00Z");
+        String patch = datasets.file("one.jsonl", Stream.of("{'id':1,'n':3}"));
+        tarn("push", "timed", patch, "--patch", "--as-of=2023-12-30T00:00:00Z");
+        datasets.write("timed", Datasets.lateEvents());
+        tarn("export", "timed", "timed.backup");
+        tarn("restore", "timed", "timed.backup", "--confirm");
+    }
+
+    /** A compressed push of one row is rewritten into four partitions, and a checkpoint lies over the empty ones too. */
+    private void fillRewritten() throws Exception {
+        create("rewritten", "--partitions=1", "--checkpoint=10s");
+        tarn("push", "rewritten", datasets.file("long.jsonl", Stream.of(Datasets.longRow("'id':0,"))), "--compress");
+        tarn("dataset", "grow", "rewritten", "--partitions=4");
+        writeBelowACheckpoint(
+                "rewritten",
+                IntStream.range(1, Datasets.LONG_ROWS)
+                        .mapToObj(key -> "{'key':" + key + ",'value':" + Datasets.longRow("") + "}")
+                        .toArray(String[]::new));
+    }
+
+    /** It takes over the erasure of a deleted namesake. */
+    private void fillHeir() throws Exception {
+        create("heir", "--partitions=2");
+        tarn("push", "heir", datasets.fourKeys(1));
+        tarn("erase", "heir", "2");
+        tarn("export", "heir", "heir.backup");
+        tarn("erase", "heir", "3");
+        tarn("dataset", "delete", "heir", "--confirm");
+        tarn("dataset", "restore", "heir.backup");
+        tarn("push", "heir", "heir.backup");
+    }
+
     private void writeBelowACheckpoint(String dataset, String... writes) throws Exception {
         datasets.write(dataset, writes);
         // The next one may have its cut before the writes.
@@ -280,6 +346,8 @@ final class MakeFixture {
             paths = all.filter(path -> dir.relativize(path)
                             .toString()
                             .matches("(data|security|spark)(/.*)?|cluster.toml|killed-at|\\w+\\.backup"))
+                    // A log node's 16 MiB of random bytes, which it makes again.
+                    .filter(path -> !path.endsWith("spare"))
                     .sorted()
                     .toList();
         }

@@ -96,7 +96,7 @@ final class Auditor {
     }
 
     private boolean isChanging() {
-        return States.upgraded(log.state()) && !log.state().getMembers().equals(reached);
+        return !log.state().getMembers().equals(reached);
     }
 
     /** Every region's controller does this, so that a change doesn't read as done while none is on duty. */
@@ -139,7 +139,7 @@ final class Auditor {
     void tick() {
         space.tick();
         ClusterState state = log.state();
-        if (!States.upgraded(state) || running >= AUDITS_AT_ONCE) {
+        if (running >= AUDITS_AT_ONCE) {
             return;
         }
         if (!round.isEmpty()) {
@@ -322,8 +322,8 @@ final class Auditor {
                 none ? suspected.remove(dataset.getId()) : suspected.put(dataset.getId(), worst.getKind());
         boolean sure = none || before == worst.getKind() || worst.getKind() == LogFault.Kind.STREAM_LOST;
         List<Long> lostPushes = stored.stream()
-                .filter(id -> States.inFormat(log.state(), 5)
-                        && requireNonNull(findings.get(id)).join().fault().getKind() == LogFault.Kind.RECORDS_MISSING)
+                .filter(id ->
+                        requireNonNull(findings.get(id)).join().fault().getKind() == LogFault.Kind.RECORDS_MISSING)
                 .toList();
         LogFault fault = sure ? worst.toBuilder().addAllLostPushes(lostPushes).build() : dataset.getLogFault();
         if (fault.equals(dataset.getLogFault()) && audit.getTopicIdsCount() == 0) {

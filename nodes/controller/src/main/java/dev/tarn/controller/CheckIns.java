@@ -6,6 +6,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.util.Optional;
@@ -18,11 +19,15 @@ final class CheckIns {
         return Reply.newBuilder()
                 .setCheckInResult(CheckInResult.newBuilder()
                         .setRefusal(refusal(state, node).orElse(""))
-                        .setMembers(state.getMembers()))
+                        .setMembers(state.getMembers())
+                        .setFormat(States.format(state)))
                 .build();
     }
 
     private static Optional<String> refusal(ClusterState state, CheckIn node) {
+        if (OldPrograms.isOne(node.getKnownFormat())) {
+            return Optional.of(OldPrograms.refusal().getMessage());
+        }
         if (!States.upgraded(state)) {
             return Optional.empty();
         }

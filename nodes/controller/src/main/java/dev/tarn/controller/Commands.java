@@ -19,7 +19,6 @@ import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.FormatGate;
-import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
@@ -28,7 +27,6 @@ import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.rules.Rewrites;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.OrderColumn;
 import dev.tarn.records.Schemas;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,13 +110,13 @@ final class Commands {
 
     /** No rows get into a dataset while another's erasures may apply to them. */
     private CompletableFuture<Long> startOnceDecided(Command command) {
-        if (States.inFormat(log.state(), 5) && LedgerTransfers.needsCheck(log.state(), command)) {
+        if (LedgerTransfers.needsCheck(log.state(), command)) {
             return log.catchUp()
                     .thenCompose(_ -> new LedgerTransfers(erasures).requireFitToServe(command))
                     .thenComposeAsync(_ -> start(command), loop);
         }
         boolean loads = switch (command.getActionCase()) {
-            case SEAL_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
+            case SEAL_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> true;
             default -> false;
         };
         List<Long> inherits = command.getSealPush().getInheritsList();
@@ -195,10 +193,7 @@ final class Commands {
 
     private CompletableFuture<Long> acceptLoss(Command command) {
         return log.catchUp()
-                .thenCompose(_ -> {
-                    States.requireFormat(log.state(), 4, "Accepting a loss");
-                    return new LedgerRecovery(erasures).runBefore(command, dataset(command));
-                })
+                .thenCompose(_ -> new LedgerRecovery(erasures).runBefore(command, dataset(command)))
                 .thenComposeAsync(_ -> append(command), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));
     }
@@ -246,7 +241,7 @@ final class Commands {
         Command command = asked.toBuilder().setCreateDataset(create).build();
         Dataset dataset = States.requireDataset(rehearse(command), command.getDataset(), 0);
         if (create.hasSchema()) {
-            requireUnderstood(create.getSchema());
+
             DatasetCodec.of(dataset.toBuilder().clearSchemas().build())
                     .schemas()
                     .checkNext(create.getSchema());
@@ -266,13 +261,6 @@ final class Commands {
         });
     }
 
-    /** Servers of an earlier release would settle ties otherwise. */
-    private void requireUnderstood(String schema) {
-        if (schema.contains('"' + OrderColumn.TIES + '"')) {
-            States.requireFormat(log.state(), 3, "A schema with " + OrderColumn.TIES);
-        }
-    }
-
     private int schemaCount(Command command) {
         return States.dataset(log.state(), command.getDataset())
                 .map(Dataset::getSchemasCount)
@@ -287,18 +275,14 @@ final class Commands {
                 .clearDropsSchemas()
                 .build();
         rehearse(command);
-        if (asked.hasRestoredAsShown()) {
-            States.requireFormat(log.state(), 3, "Restoring a history of schemas");
-            return CompletableFuture.completedFuture(command);
-        }
-        if (dataset.getSchemasList().contains(command.getAddSchema())) {
+        if (asked.hasRestoredAsShown() || dataset.getSchemasList().contains(command.getAddSchema())) {
             return CompletableFuture.completedFuture(command);
         }
         if (asked.hasExtendsSchemas() && asked.getExtendsSchemas() != dataset.getSchemasCount()) {
             throw new TarnException(
                     ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
         }
-        requireUnderstood(command.getAddSchema());
+
         return checkNext(dataset, command.getAddSchema())
                 .thenApply(inTheWay ->
                         command.toBuilder().addAllDropsSchemas(inTheWay).build())
@@ -367,15 +351,6 @@ final class Commands {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "Dataset " + asked.getDataset() + " takes no pushes: its log has lost records. See `tarn status`");
-        }
-        if (begin.getExported().getKeepsIds() && States.inFormat(log.state(), 5)) {
-            OldPrograms.refuseLastRelease(asked, "load a backup with write ids");
-        }
-        long source = OtherLedgers.sourceOf(begin.getExported());
-        if (source != dataset.getId()
-                && States.inFormat(log.state(), 5)
-                && OtherLedgers.all(log.state()).containsKey(source)) {
-            OldPrograms.refuseLastRelease(asked, "push the export of a dataset with erasures");
         }
         // Finding the cut may already make the push's topic.
         States.checkNewId(log.state(), begin.getPushId());

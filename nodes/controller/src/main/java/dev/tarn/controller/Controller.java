@@ -8,6 +8,7 @@ import dev.tarn.log.PositionedAdmin;
 import dev.tarn.log.PositionedLog;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
@@ -26,6 +27,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.States;
@@ -208,10 +210,13 @@ public final class Controller implements CallHandler, AutoCloseable {
         if (closed || !log.following()) {
             return refuse(ErrorCode.UNAVAILABLE, "Controller " + node.name() + " is waiting for the control log");
         }
+        if (!FormatGate.isOpen(state()) && !call.hasSyncState() && !call.hasCheckIn() && !call.hasReport()) {
+            return CompletableFuture.failedFuture(FormatGate.notOpen(state()));
+        }
         return switch (call.getKindCase()) {
             case SYNC_STATE -> log.feed().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
-            case FIND_LEDGER_END -> onLoop(call, erasures::ledgerEndFor);
+            case FIND_LEDGER_END -> onLoop(call.getFindLedgerEnd(), erasures::ledgerEnd);
             case CHECK_LEDGERS -> onLoop(call.getCheckLedgers(), new LedgerTransfers(erasures)::check);
             case TAKE_OVER_LEDGER -> onLoop(call.getTakeOverLedger(), new LedgerTransfers(erasures)::takeOver);
             case RECOVER_ERASURES ->
@@ -221,7 +226,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             case FIND_DUPLICATE -> CompletableFuture.completedFuture(duplicates.find(call.getFindDuplicate()));
             case ERASE -> onLoop(call.getErase(), erasures::erase);
             case DESCRIBE_ERASURE -> onLoop(call.getDescribeErasure(), purges::describe);
-            case CHECK_IN -> CompletableFuture.completedFuture(CheckIns.answer(state(), call.getCheckIn()));
+            case CHECK_IN -> CompletableFuture.supplyAsync(() -> take(call.getCheckIn()), loop);
             case REPORT -> CompletableFuture.supplyAsync(() -> take(call.getReport()), loop);
             default ->
                 refuse(ErrorCode.INVALID, node.name() + " is a controller, and doesn't take " + call.getKindCase());
@@ -263,6 +268,11 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .count();
     }
 
+    private Reply take(CheckIn checkIn) {
+        managing().ifPresent(region -> region.take(checkIn));
+        return CheckIns.answer(state(), checkIn);
+    }
+
     private Reply take(ServerReport report) {
         Server server = report.getServer();
         if (server.getName().isEmpty() || !server.getRegion().equals(node.region())) {
@@ -285,7 +295,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         }
         managing()
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " is a standby"))
-                .take(States.inFormat(state(), 5) ? duplicates.takeFrom(report) : report);
+                .take(duplicates.takeFrom(report));
         long rate = logTurns.grant(report, report.getWantsLogTurn() ? logNodesHere() : 0, loop.nowMs());
         return rate > 0
                 ? Reply.newBuilder().setLogBytesPerSecond(rate).build()

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.Call;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Erase;
 import dev.tarn.proto.ErasureReport;
@@ -131,15 +130,6 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
                 .thenApply(_ -> Maps.transformValues(offsets, offset -> offset.join() + 1));
     }
 
-    /** The commands of release 0.4.0 ask this before they erase keys that they shouldn't. */
-    CompletableFuture<ErasureReport> ledgerEndFor(Call call) {
-        if (call.getKnownFormat() < 5 && States.inFormat(control.state(), 5)) {
-            throw new TarnException(
-                    ErrorCode.INVALID, "A program of release 0.4.0 can no longer copy erasures. Upgrade it");
-        }
-        return ledgerEnd(call.getFindLedgerEnd());
-    }
-
     /** It is 0 if there is no ledger. One that may have lost erasures gets them back first. */
     CompletableFuture<ErasureReport> ledgerEnd(long datasetId) {
         Topic topic = Topic.ledger(datasetId);
@@ -193,7 +183,7 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
     }
 
     private CompletableFuture<Dataset> openLedger(Dataset dataset) {
-        States.requireFormat(control.state(), 4, "An erasure");
+
         return world.admin()
                 .create(Topic.ledger(dataset.getId()), 1)
                 .thenComposeAsync(

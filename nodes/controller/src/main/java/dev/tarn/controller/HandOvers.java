@@ -62,7 +62,7 @@ final class HandOvers {
 
     /** Call it on the loop. */
     CompletableFuture<?> run(ClusterState state, long logMs) {
-        if (!States.inFormat(state, 5) || (dataset.getFeedsCount() == 0 && !dataset.getTakesIds())) {
+        if (dataset.getFeedsCount() == 0 && !dataset.getTakesIds()) {
             return completedFuture(null);
         }
         return StreamMarks.all(Servers.of(state).values().stream()

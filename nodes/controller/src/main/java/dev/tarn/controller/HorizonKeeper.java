@@ -43,10 +43,9 @@ final class HorizonKeeper {
 
     /** What to decide now, if anything. One that is lost needs no retry. */
     Optional<Decision.Builder> next(ClusterState state, long nowMs) {
-        if (!States.inFormat(state, 3)
-                || !States.healthyRegions(state).stream()
-                        .min(Comparator.naturalOrder())
-                        .equals(Optional.of(region))) {
+        if (!States.healthyRegions(state).stream()
+                .min(Comparator.naturalOrder())
+                .equals(Optional.of(region))) {
             notes.clear();
             return Optional.empty();
         }

@@ -75,9 +75,7 @@ final class LedgerKeeper {
     void tick() {
         for (Dataset dataset : state().getDatasetsMap().values()) {
             dataset.getPushesList().stream().filter(Takeovers::isDue).forEach(push -> takeOver(dataset, push));
-            if (States.inFormat(state(), 5)) {
-                new OldRewrites(term, world).mend(dataset);
-            }
+            new OldRewrites(term, world).mend(dataset);
             if (dataset.hasLedger()) {
                 tick(dataset, byDataset.computeIfAbsent(dataset.getId(), _ -> new Progress()));
             }

@@ -33,9 +33,8 @@ record LedgerRecovery(Erasures erasures) {
     CompletableFuture<ErasureReport> runIfDamaged(long datasetId) {
         ClusterState state = erasures.control().state();
         return States.dataset(state, datasetId)
-                .filter(dataset -> States.inFormat(state, 5)
-                        && (States.lossReported(state, datasetId)
-                                || dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST))
+                .filter(dataset -> States.lossReported(state, datasetId)
+                        || dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST)
                 .map(this::run)
                 .orElseGet(() -> completedFuture(ErasureReport.getDefaultInstance()));
     }

@@ -22,7 +22,6 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.ErasureRules;
 import dev.tarn.protocol.rules.Rewrites;
 import java.util.ArrayList;
@@ -113,7 +112,7 @@ final class Purges {
 
     private CompletableFuture<List<String>> laterWrites(Dataset dataset, long number, KeyPrints keys) {
         ClusterState state = erasures.control().state();
-        if (!States.inFormat(state, 5) || dataset.getLedger().getAwaitsUnnoted()) {
+        if (dataset.getLedger().getAwaitsUnnoted()) {
             return completedFuture(List.of("the end of the cluster's upgrade"));
         }
         if (!ErasureRules.streamMayHaveKeys(dataset)) {

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import com.google.common.collect.Iterables;
 import dev.tarn.controller.plan.Planner;
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
@@ -15,6 +16,7 @@ import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpdateServers;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -150,6 +152,10 @@ final class RegionManager {
         report.getFailedPushesList().forEach(pushes::failed);
     }
 
+    void take(CheckIn checkIn) {
+        upgrade.take(checkIn, loop.nowMs());
+    }
+
     void tick() {
         long nowMs = loop.nowMs();
         if (outage != Membership.Outage.SMALL || recorded().getDrained()) {
@@ -167,16 +173,24 @@ final class RegionManager {
         if (nowMs >= nextHeartbeatMs) {
             nextHeartbeatMs = Math.max(nextHeartbeatMs + States.HEARTBEAT_MS, nowMs);
             heartbeat();
-            hugePrefixes.find(log.state()).forEach(pushes::failed);
-            horizons.next(log.state(), nowMs).ifPresent(term::decide);
-            WitnessChoice.next(log.state(), term.region(), membership::reports)
-                    .ifPresent(list -> term.once(
-                            "witnesses", () -> term.decide(Decision.newBuilder().setNameWitnesses(list))));
+            if (FormatGate.isOpen(log.state())) {
+                decideRoutinely(nowMs);
+            }
             reviewSoon();
         }
-        janitor.tick();
+        if (FormatGate.isOpen(log.state())) {
+            janitor.tick();
+        }
         upgrade.tick();
         census.tick(log.state(), nowMs, logSilent);
+    }
+
+    private void decideRoutinely(long nowMs) {
+        hugePrefixes.find(log.state()).forEach(pushes::failed);
+        horizons.next(log.state(), nowMs).ifPresent(term::decide);
+        WitnessChoice.next(log.state(), term.region(), membership::reports)
+                .ifPresent(list -> term.once(
+                        "witnesses", () -> term.decide(Decision.newBuilder().setNameWitnesses(list))));
     }
 
     private void watchLog(long nowMs) {

@@ -35,8 +35,7 @@ record RewriteStarter(Term term, Loop loop, ControlLog log, LogAdmin admin) {
 
     /** The newest goes first, and one that no server has either holds up no other. */
     private void writeBackIfLost(Dataset dataset) {
-        if (States.inFormat(log.state(), 5)
-                && !States.lossReported(log.state(), dataset.getId())
+        if (!States.lossReported(log.state(), dataset.getId())
                 && !dataset.getLossUnmarked()
                 && !ErasureRules.awaitsMending(dataset)) {
             Rewrites.lost(dataset).reversed().stream()

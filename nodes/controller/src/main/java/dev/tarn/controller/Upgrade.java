@@ -1,43 +1,72 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.Iterables;
+import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpgradeVote;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.UpgradeWaits;
 import dev.tarn.protocol.rules.ControlFold;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cluster to the newest format. Each region's controller votes once all of its servers know that format, and
- * names the members that its file gives. When all regions vote alike, a log in format 1 gets its identity and those
- * members, which is format 2. From there the votes alone take it on.
+ * Takes a cluster to the newest format, by way of the last release's if something holds it back. Each region's controller votes for a
+ * format, and names the members that its file gives. When all regions vote alike, a log in format 1 gets its identity and those
+ * members, which is format 2. From there the cluster goes to the lowest format that was voted for.
+ *
+ * <p>A region votes for the newest format once no node that it hears of holds that back. {@link UpgradeWaits} has the other conditions.
  */
 final class Upgrade {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
 
-    /** A server that is down for longer holds nothing up. If it returns unchanged, it is turned away. */
+    /** A node that is down for longer holds nothing up. If it returns unchanged, it is turned away. */
     private static final long PATIENCE_MS = 30_000;
 
-    /** Time for servers that the state doesn't list yet to report. */
-    private static final long LISTEN_MS = 3_000;
+    /** Time for each node to report or check in twice. */
+    private static final long LISTEN_MS = 7_000;
+
+    private static final int NAMES_LISTED = 3;
 
     private final Term term;
     private final ControlLog log;
     private final long startedMs;
-    private final Set<String> newServers = new HashSet<>();
-    private final Map<String, Long> oldServersHeardMs = new HashMap<>();
+    private final Set<String> heard = new HashSet<>();
+    private final Laggards oldNodes = new Laggards();
+    private final Laggards unstatedRoles = new Laggards();
     private String lastObstacle = "";
+
+    /** The nodes that held the format back in one way when they were last heard of. */
+    private static final class Laggards {
+        private final SortedMap<String, Long> heardMs = new TreeMap<>();
+
+        void note(String node, boolean lags, long nowMs) {
+            heardMs.compute(node, (_, _) -> lags ? nowMs : null);
+        }
+
+        Set<String> at(long nowMs) {
+            heardMs.values().removeIf(lastMs -> nowMs - lastMs >= PATIENCE_MS);
+            return heardMs.keySet();
+        }
+    }
 
     Upgrade(Term term, ControlLog log, long nowMs) {
         this.term = term;
@@ -46,26 +75,40 @@ final class Upgrade {
     }
 
     void take(ServerReport report, long nowMs) {
-        if (done()) {
-            return;
-        }
-        String name = report.getServer().getName();
-        if (report.getPosition().getKnownFormat() >= ControlFold.FORMAT) {
-            newServers.add(name);
-            oldServersHeardMs.remove(name);
-        } else {
-            newServers.remove(name);
-            oldServersHeardMs.put(name, nowMs);
+        if (!done()) {
+            noteRelease(report.getServer().getName(), report.getPosition().getKnownFormat(), nowMs);
         }
     }
 
+    /** Gateways and controllers of the last release check in only as they start, and hold nothing back. */
+    void take(CheckIn node, long nowMs) {
+        if (!done()) {
+            unstatedRoles.note(node.getNode(), node.getUnstatedRole(), nowMs);
+            if (logNodes().anyMatch(node.getNode()::equals)) {
+                noteRelease(node.getNode(), node.getKnownFormat(), nowMs);
+            }
+        }
+    }
+
+    private void noteRelease(String node, int knownFormat, long nowMs) {
+        heard.add(node);
+        oldNodes.note(node, knownFormat < ControlFold.FORMAT, nowMs);
+    }
+
     void vote(RegionProgress.Builder progress, long nowMs) {
-        progress.clearUpgrade();
-        if (!done() && allServersAreNew(nowMs)) {
+        progress.clearUpgrade().clearUpgradeWaits();
+        if (done()) {
+            return;
+        }
+        List<String> waits = waits(nowMs);
+        boolean listened = nowMs - startedMs >= LISTEN_MS;
+        int format = listened && waits.isEmpty() ? ControlFold.FORMAT : FormatGate.OPEN_FORMAT;
+        progress.addAllUpgradeWaits(waits);
+        if (listened && !States.inFormat(log.state(), format)) {
             progress.setUpgrade(UpgradeVote.newBuilder()
                     .setTerm(term.number())
                     .setMembers(log.membersInFile())
-                    .setFormat(ControlFold.FORMAT));
+                    .setFormat(format));
         }
     }
 
@@ -73,26 +116,56 @@ final class Upgrade {
         return States.inFormat(log.state(), ControlFold.FORMAT);
     }
 
-    private boolean allServersAreNew(long nowMs) {
+    private List<String> waits(long nowMs) {
         boolean patient = nowMs - startedMs < PATIENCE_MS;
-        return nowMs - startedMs >= LISTEN_MS
-                && oldServersHeardMs.values().stream().allMatch(heardMs -> nowMs - heardMs >= PATIENCE_MS)
-                && States.servers(log.state(), term.region()).stream()
-                        .allMatch(server -> newServers.contains(server.getName()) || !(server.getUp() || patient));
+        List<String> silent = Stream.concat(
+                        States.servers(log.state(), term.region()).stream()
+                                .filter(server -> server.getUp() || patient)
+                                .map(Server::getName),
+                        logNodes().filter(_ -> patient))
+                .filter(node -> !heard.contains(node))
+                .toList();
+        return Stream.of(
+                        sentence("These nodes run release 0.5.0: %s. Restart them on this release", oldNodes.at(nowMs)),
+                        sentence(
+                                "The certificates of these nodes state no role: %s. Run `tarn security renew`, and copy the new files"
+                                        + " to the nodes",
+                                unstatedRoles.at(nowMs)),
+                        sentence("These nodes have yet to say which release they run: %s", silent))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<String> sentence(String form, Collection<String> nodes) {
+        String named = String.join(", ", Iterables.limit(nodes, NAMES_LISTED));
+        // An exact count would make a record for each server that is restarted.
+        return nodes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(form.replace("%s", nodes.size() > NAMES_LISTED ? named + " and others" : named));
+    }
+
+    private Stream<String> logNodes() {
+        return log.state().getMembers().getLogNodesList().stream().map(LogNode::getName);
     }
 
     void tick() {
+        if (done()) {
+            return;
+        }
         ClusterState state = log.state();
-        if (done() || !everyRegionVotes(state)) {
+        int voted = lowestVote(state);
+        int format = voted > FormatGate.OPEN_FORMAT
+                        && !UpgradeWaits.ofDatasets(state).isEmpty()
+                ? FormatGate.OPEN_FORMAT
+                : voted;
+        if (format < FormatGate.OPEN_FORMAT || States.inFormat(state, format)) {
             return;
         }
         if (States.upgraded(state)) {
             term.once(
                     "upgrade",
-                    () -> log.append(ControlFold.RAISE_FORMAT)
-                            .thenRun(() -> LOG.info(
-                                    "Every controller and server knows format {}, so the cluster has gone on to it",
-                                    ControlFold.FORMAT)));
+                    () -> log.append(ControlFold.raiseTo(format))
+                            .thenRun(() -> LOG.info("The cluster has gone on to format {}", format)));
             return;
         }
         Optional<String> disagreement = disagreement(state);
@@ -110,13 +183,11 @@ final class Upgrade {
     }
 
     /** In format 1 the state may still name a region that was taken out of the file. */
-    private boolean everyRegionVotes(ClusterState state) {
+    private int lowestVote(ClusterState state) {
         Members members = States.upgraded(state) ? state.getMembers() : log.membersInFile();
         return members.getServingRegionsList().stream()
-                .map(name -> state.getRegionsOrDefault(name, Region.getDefaultInstance()))
-                .allMatch(region -> region.getTerm() > 0
-                        && region.getProgress().getUpgrade().getFormat() >= ControlFold.FORMAT
-                        && region.getProgress().getUpgrade().getTerm() == region.getTerm());
+                .mapToInt(name -> UpgradeWaits.vote(state, name))
+                .reduce(ControlFold.FORMAT, Math::min);
     }
 
     private Optional<String> disagreement(ClusterState state) {

@@ -9,7 +9,6 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.WitnessRules;
 import java.util.Comparator;
 import java.util.List;
@@ -46,7 +45,7 @@ final class WitnessChoice {
                 .filter(server -> server.getRegion().equals(region))
                 .toList();
         WitnessList.Builder next = step(state, now, servers);
-        if (!States.inFormat(state, 4) || next.build().equals(now)) {
+        if (next.build().equals(now)) {
             return Optional.empty();
         }
         List<ServerReport> current = reports.get()

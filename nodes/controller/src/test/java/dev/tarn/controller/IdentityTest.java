@@ -93,22 +93,18 @@ class IdentityTest {
     }
 
     @Test
-    void aLogInFormatOneGetsItsIdentityOnceEveryServerKnowsTheNewestFormat() {
+    void aLogInFormatOneGetsItsIdentityAndTakesNoCommandUntilThen() {
         FakeCluster cluster = new FakeCluster(before -> {
-            before.oldServers.put("west-s3", 4);
             before.join(before.admin.create(Topic.CONTROL, 1));
             before.join(before.admin.create(STREAM, 2));
             before.join(before.admin.append(
                     Topic.CONTROL, 0, ControlFold.record(CREATE.build()).toByteArray()));
         });
-        cluster.loop.runFor(60_000);
         assertThat(States.upgraded(cluster.state())).isFalse();
-        // As a node that knows only format 1 would fold it.
-        cluster.run(command().setSetQuota(Quota.getDefaultInstance()).setId(1));
-        assertThat(cluster.state().getChangesList()).isEmpty();
+        assertThatThrownBy(() -> cluster.run(command().setSetQuota(Quota.getDefaultInstance())))
+                .hasMessageContaining("still in format 1");
 
-        cluster.oldServers.clear();
-        cluster.loop.runUntil(5_000, () -> cluster.dataset().getTopicId() != 0);
+        cluster.loop.runUntil(15_000, () -> cluster.dataset().getTopicId() != 0);
         assertThat(cluster.state().getMembers().getServingRegionsList()).containsExactly("central", "east", "west");
         cluster.loop.runFor(1_000);
         assertThat(cluster.servers.values())

@@ -86,7 +86,7 @@ final class Checkpointer {
 
     /** The version to make a checkpoint of. */
     static Optional<Version> due(ClusterState state, Dataset dataset) {
-        if (!States.inFormat(state, 3) || dataset.hasCanary() || !Checkpoints.mayBegin(dataset)) {
+        if (dataset.hasCanary() || !Checkpoints.mayBegin(dataset)) {
             return Optional.empty();
         }
         return dueByAge(state, dataset)
@@ -113,8 +113,7 @@ final class Checkpointer {
         // Checkpoints and repeats evict nothing, so the way back would hold on to the stream for good.
         // Many kept pushes would hold on to it for longer than a purge may take.
         return dataset.getVersionsList().stream()
-                .filter(_ ->
-                        States.inFormat(state, 4) && (KeptVersions.addsNoRows(dataset, current) || dataset.hasLedger()))
+                .filter(_ -> KeptVersions.addsNoRows(dataset, current) || dataset.hasLedger())
                 .filter(earlier -> !KeptVersions.alike(dataset, earlier, current))
                 .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset))
                 .min(Comparator.comparingLong(Version::getAsOfMs));

@@ -3,6 +3,7 @@ package dev.tarn.server;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
@@ -89,7 +90,12 @@ final class Rewriter {
         SealPush.Builder seal = SealPush.newBuilder().setPushId(pushId).setConfirmed(true);
         tasks.forEach(
                 task -> seal.getManifestBuilder().addAttempts(task.attempt()).addPartitions(task.saved()));
-        seal.getManifestBuilder().setCountsDictionary(States.inFormat(errands.state(), 5));
+        seal.getManifestBuilder().setCountsDictionary(true);
+        States.push(dataset, pushId)
+                .flatMap(rewrite -> States.push(dataset, rewrite.getRewrites()))
+                .map(original -> Rewrites.storage(dataset, original).getManifest())
+                .filter(Manifest::hasCompressed)
+                .ifPresent(rows -> seal.getManifestBuilder().setCompressed(rows.getCompressed()));
         return errands.send(dataset, Command.newBuilder().setSealPush(seal));
     }
 }

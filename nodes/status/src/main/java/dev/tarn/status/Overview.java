@@ -21,6 +21,7 @@ import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.UpgradeWaits;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +92,8 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                     .forEach(push -> addProgress(dataset, push, pushes));
         }
         TrafficRows.addTo(overview, this);
+        ArrayNode upgrade = overview.put("format", States.format(state)).putArray("upgrade");
+        UpgradeWaits.of(state).forEach(wait -> upgrade.addObject().put("waits_for", wait));
         return overview;
     }
 

@@ -84,7 +84,7 @@ public record Definitions(
             if (text != null) {
                 requireHolds(state, name, revision);
                 changed = change(found, adding(found, text));
-            } else if (Revisions.holds(state, name, revision) && States.inFormat(state, 4)) {
+            } else if (Revisions.holds(state, name, revision)) {
                 // It must overtake an earlier change of its caller's that is still on its way.
                 changed = change(found, Command.newBuilder().setRenewRevision(NOTHING));
             } else {
@@ -121,7 +121,7 @@ public record Definitions(
                 if (dataset.getSchemasList().contains(schema)) {
                     return completedFuture(dataset);
                 }
-                if (States.inFormat(control.state(), 3) && States.neverLoaded(dataset)) {
+                if (States.neverLoaded(dataset)) {
                     Command.Builder add =
                             Command.newBuilder().setAddSchema(schema).setRestoredAsShown(shown);
                     return commands.submit(dataset, add, CommandSender.TIMEOUT_MS);

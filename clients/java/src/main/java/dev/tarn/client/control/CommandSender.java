@@ -92,7 +92,7 @@ public final class CommandSender {
             return CompletableFuture.failedFuture(lost.get());
         }
         try {
-            FormatGate.admit(control.state(), command);
+            FormatGate.requireUnderstood(control.state(), command);
         } catch (TarnException tooEarly) {
             return CompletableFuture.failedFuture(tooEarly);
         }

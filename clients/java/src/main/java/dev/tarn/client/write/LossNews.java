@@ -52,7 +52,7 @@ final class LossNews {
                     "The log took the write while a loss was being accepted, so it is not part of the session"));
         }
         boolean recent = control.follower.freshness().asOfMs() > loop.nowMs() - States.LOSS_NEWS_MS;
-        if (recent || !States.inFormat(control.state(), 3)) {
+        if (recent) {
             return completedFuture(latest(dataset).getLossVersion());
         }
         return nextQuestion(dataset, partition).exceptionally(failure -> {

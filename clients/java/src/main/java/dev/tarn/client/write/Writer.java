@@ -28,7 +28,6 @@ import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
-import dev.tarn.records.StreamRecords;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -200,9 +199,8 @@ public final class Writer {
     }
 
     private EncodedWrites encode(Request request, Dataset dataset) {
-        UnaryOperator<StreamRecord> packer = compresses && States.upgraded(control.state())
-                ? packers.get(Math.floorMod(dataset.getId(), PACKERS))::pack
-                : UnaryOperator.identity();
+        UnaryOperator<StreamRecord> packer =
+                compresses ? packers.get(Math.floorMod(dataset.getId(), PACKERS))::pack : UnaryOperator.identity();
         EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(dataset), packer);
         if (request.session() != null) {
             request.session().bind(dataset);
@@ -254,10 +252,6 @@ public final class Writer {
         if (isOpenFor(writes, writes.dataset) || writes.size() == 0) {
             return completedFuture(writes);
         }
-        States.requireFormat(
-                control.state(),
-                writes.format(),
-                writes.format() == 2 ? "An add, an append or a write with an id" : "This kind of write");
         Command.Builder open = writes.hasIds()
                 ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
                 : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
@@ -279,17 +273,14 @@ public final class Writer {
     private boolean bringsFirstPlainRow(EncodedWrites writes, Dataset dataset) {
         return writes.hasPlainRows()
                 && !dataset.getSpec().getOrderBy().isEmpty()
-                && (!dataset.getStreamed() || OnlyWriters.exist(dataset))
-                && States.inFormat(control.state(), 5);
+                && (!dataset.getStreamed() || OnlyWriters.exist(dataset));
     }
 
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())
                 && !bringsFirstEventTime(writes, dataset)
-                && !bringsFirstPlainRow(writes, dataset)
-                && (States.inFormat(control.state(), StreamRecords.FORMAT)
-                        || States.inFormat(control.state(), writes.format()));
+                && !bringsFirstPlainRow(writes, dataset);
     }
 
     private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {

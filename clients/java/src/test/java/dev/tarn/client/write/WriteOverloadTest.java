@@ -3,7 +3,6 @@ package dev.tarn.client.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.FakeCluster;
 import dev.tarn.client.Lifetime;
@@ -20,6 +19,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -41,6 +42,13 @@ class WriteOverloadTest {
     private static final int CAPACITY = 400;
     private static final byte[] HOT = keyIn(0);
     private static final byte[] COLD = keyIn(1);
+
+    /** The writer would pack a value of zeros. */
+    private static final byte[] NOISE = new byte[1 << 20];
+
+    static {
+        new Random(1).nextBytes(NOISE);
+    }
 
     private final FakeCluster cluster = new FakeCluster();
     private final VirtualLoop loop = cluster.loop;
@@ -354,7 +362,8 @@ class WriteOverloadTest {
         Call(String dataset, List<byte[]> keys) {
             this.keys = keys;
             calls.add(this);
-            byte[] value = Arrays.copyOf(Ints.toByteArray(number), valueBytes);
+            byte[] value = Arrays.copyOf(NOISE, valueBytes);
+            ByteBuffer.wrap(value).putInt(number);
             var unused = client.raw(dataset)
                     .writeAsync(keys.stream().map(key -> Write.put(key, value)).toList())
                     .thenAccept(ended -> {

@@ -8,26 +8,57 @@ import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /**
- * Refuses the commands that need the newest control format until the cluster has gone on to it. No other code asks for that
- * format. See journal/format-gate.md.
+ * The one place that refuses commands for the cluster's control format, so that other code needn't ask for it. See
+ * journal/format-gate.md.
  *
- * <p>A controller asks before it runs a command. The sender asks too, since a controller of the last release would ignore what it
- * doesn't know in a command, and carry out the rest.
+ * <ul>
+ *   <li>Below format 5 a cluster has just been started on older data. It takes no command until it has gone on, which takes seconds.
+ *   <li>In format 5 it takes all commands but those that need format 6.
+ *   <li>In format 6 it takes all commands but the loads of release 0.5.0.
+ * </ul>
  */
 public final class FormatGate {
+    /** The format of the last release. Nothing holds a cluster back from it. */
+    public static final int OPEN_FORMAT = 5;
+
     private FormatGate() {}
 
-    /** Throws CONFLICT if the command needs a format that the cluster hasn't reached. */
+    /** Whether the cluster takes any commands. */
+    public static boolean isOpen(ClusterState state) {
+        return States.inFormat(state, OPEN_FORMAT);
+    }
+
+    public static void requireOpen(ClusterState state) {
+        if (!isOpen(state)) {
+            throw notOpen(state);
+        }
+    }
+
+    public static TarnException notOpen(ClusterState state) {
+        return new TarnException(ErrorCode.UNAVAILABLE, refusal("Any command", OPEN_FORMAT, state));
+    }
+
+    /** For a controller. Throws unless the cluster's format allows the command. */
     public static void admit(ClusterState state, Command command) {
+        requireOpen(state);
+        requireUnderstood(state, command);
+        if (States.inFormat(state, ControlFold.FORMAT)) {
+            OldPrograms.refuseLoad(command);
+        }
+    }
+
+    /** For a sender too, since a controller of the last release would ignore what it doesn't know in a command, and carry out the rest. */
+    public static void requireUnderstood(ClusterState state, Command command) {
         if (!States.inFormat(state, ControlFold.FORMAT)) {
             needOfNewestFormat(command).ifPresent(deed -> {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        deed + " needs control format " + ControlFold.FORMAT + ", and the cluster is still in format "
-                                + States.format(state)
-                                + ". Nothing was changed. To see what the upgrade waits for, run `tarn status`");
+                throw new TarnException(ErrorCode.CONFLICT, refusal(deed, ControlFold.FORMAT, state));
             });
         }
+    }
+
+    private static String refusal(String deed, int needed, ClusterState state) {
+        return deed + " needs control format " + needed + ", and the cluster is still in format " + States.format(state)
+                + ". Nothing was changed. To see what the upgrade waits for, run `tarn status`";
     }
 
     /**

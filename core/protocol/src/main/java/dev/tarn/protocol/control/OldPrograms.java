@@ -1,8 +1,6 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
-import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
@@ -10,37 +8,31 @@ import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.ControlFold;
-import dev.tarn.protocol.rules.Rejections;
 
 /**
- * Refuses clients and nodes from before release 0.4.0, and those calls of 0.4.0 that would go wrong. A program is known by the
+ * Refuses clients and nodes from before release 0.5.0, and the loads that programs of 0.5.0 would begin. A program is known by the
  * control format that its hellos and calls name. See journal/old-programs.md.
  */
 public final class OldPrograms {
-    private static final int OLDEST_FORMAT = 4;
+    private static final int OLDEST_FORMAT = 5;
 
     /** Past every real state, so that a client never leaves the one that has it. */
     private static final long LAST_OFFSET = Long.MAX_VALUE / 2;
 
     private OldPrograms() {}
 
-    /**
-     * Refuses a command that a program of release 0.4.0 has sent.
-     *
-     * @param deed what it must not do, as in "restore a backup"
-     */
-    public static void refuseLastRelease(Command command, String deed) {
-        if (command.hasSeen() && command.getSeen().getKnownFormat() < 5) {
-            throw Rejections.invalid("A program of release 0.4.0 can no longer " + deed + ". Upgrade it");
+    /** Release 0.5.0 guesses facts about an input that later releases ask for, so its programs begin no load after the upgrade. */
+    static void refuseLoad(Command command) {
+        boolean beginsLoad = command.hasBeginPush() || command.hasPutFeed() || command.hasCarryIds();
+        if (beginsLoad && command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "This program is of release 0.5.0, which can no longer begin a push, a restore or a feed. Nothing was changed."
+                            + " Run it again with release 0.6.0");
         }
     }
 
-    /** Such a state comes from the disk or the answer of a program of release 0.4.0, and this release must not go on from it. */
-    public static boolean wasAltered(ClusterState state) {
-        return state.getDatasetsMap().values().stream().anyMatch(Dataset::getPastLastRelease);
-    }
-
-    /** Whether the holder of that position is from before 0.4.0. */
+    /** Whether the holder of that position is from before 0.5.0. */
     public static boolean isOne(LogPosition holder) {
         return isOne(holder.getKnownFormat());
     }
@@ -53,15 +45,15 @@ public final class OldPrograms {
     public static TarnException refusal() {
         return new TarnException(
                 ErrorCode.CONFLICT,
-                "This program is from before release 0.4.0, and the cluster no longer serves it. Upgrade it");
+                "This program is of release 0.4.0 or earlier, and the cluster no longer serves it. Upgrade it");
     }
 
     /** For a program that finds the cluster older than itself. */
     public static TarnException oldNode(String node) {
         return new TarnException(
                 ErrorCode.INVALID,
-                node + " is from before release 0.4.0, which this release can't work with. Upgrade the cluster to"
-                        + " 0.4.0 first, or stop all of its nodes and start them on this release");
+                node + " is of release 0.4.0 or earlier, which this release can't work with. Upgrade the cluster to"
+                        + " 0.5.0 first, or stop all of its nodes and start them on this release");
     }
 
     /**

@@ -39,10 +39,7 @@ public final class ControlFold {
             ControlRecord.newBuilder().setFormat(FIRST_FORMAT).build();
 
     /** Takes a cluster that has an identity to the newest format. */
-    public static final ControlRecord RAISE_FORMAT = ControlRecord.newBuilder()
-            .setFormat(FORMAT)
-            .setRaiseFormat(Nothing.getDefaultInstance())
-            .build();
+    public static final ControlRecord RAISE_FORMAT = raiseTo(FORMAT);
 
     /**
      * What a record did.
@@ -119,6 +116,13 @@ public final class ControlFold {
 
     public static ControlRecord record(Found found, int format) {
         return ControlRecord.newBuilder().setFormat(format).setFound(found).build();
+    }
+
+    public static ControlRecord raiseTo(int format) {
+        return ControlRecord.newBuilder()
+                .setFormat(format)
+                .setRaiseFormat(Nothing.getDefaultInstance())
+                .build();
     }
 
     /** Fills an offset that the log has lost, before it goes on from this state. */
@@ -245,10 +249,7 @@ public final class ControlFold {
             case LOSS_MARKED -> Generations.begin(state, dataset, command);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
-            case BEGIN_PUSH -> {
-                Groups.checkBeginByMember(state, dataset, command);
-                PushRules.begin(state, dataset, offset, command.getBeginPush());
-            }
+            case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
             case SEAL_PUSH -> {
                 OldPushes.adoptUnshown(dataset, command);

@@ -13,7 +13,6 @@ import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.Generations;
-import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,32 +128,11 @@ public final class FeedRules {
         return feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty();
     }
 
-    /** Whether a sender of release 0.4.0 would take the feed's lack of marks to mean that the rows have none of its messages. */
-    public static boolean misleadsLastRelease(DatasetOrBuilder dataset, Feed feed) {
-        String topic = feed.getName().substring(0, feed.getName().indexOf('@') + 1);
-        boolean isNew = feed.getRestored() ? feed.getUnclaimed() && feed.getBackupEpoch() == 0 : feed.getRounds() == 0;
-        return hasLostMarks(feed)
-                || (isNew
-                        && !topic.isEmpty()
-                        && dataset.getFeedsList().stream()
-                                .anyMatch(other -> other.getName().startsWith(topic)
-                                        && other.getUnclaimed()
-                                        && other.getBackupEpoch() != 0));
-    }
-
     static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
         PutFeed put = command.getPutFeed();
         States.requireFormat(state, 4, "A feed of this release");
         Feed after = put.getAfter();
-        if (States.inFormat(state, 5) && after.getPaused()) {
-            OldPrograms.refuseLastRelease(command, "take feeds back to a backup");
-        }
         int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
-        if (States.inFormat(state, 5)
-                && (misleadsLastRelease(dataset, after)
-                        || (namesake >= 0 && hasLostMarks(dataset.getFeeds(namesake))))) {
-            OldPrograms.refuseLastRelease(command, "continue a feed after this loss or restore");
-        }
         Limits.check("The size in bytes of a feed's name and offsets", after.getSerializedSize(), MOST_FEED_BYTES);
         int index = put.getIndex();
         if (index < 0

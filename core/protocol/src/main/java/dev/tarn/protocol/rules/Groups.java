@@ -2,7 +2,6 @@ package dev.tarn.protocol.rules;
 
 import com.google.common.collect.Maps;
 import dev.tarn.proto.AbortPush;
-import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
@@ -14,7 +13,6 @@ import dev.tarn.proto.ReleaseGroup;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Limits;
-import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
@@ -148,9 +146,7 @@ public final class Groups {
         if (States.inFormat(state, 5)
                 && command.getTerm() == 0
                 && endsTrial(dataset, command.getAbortPush().getPushId())) {
-            requireAlone(
-                    dataset,
-                    "End its trial with `tarn abort GROUP`, which a program of release 0.4.0 can no longer do");
+            requireAlone(dataset, "End its trial with `tarn abort GROUP`");
         }
     }
 
@@ -192,18 +188,6 @@ public final class Groups {
         return DeleteRules.isRestore(push) || (!push.hasOfRestore() && push.hasRestoredWrites());
     }
 
-    /** Release 0.4.0 doesn't mark a restore's pushes. They are those of an export that name no time. */
-    static void checkBeginByMember(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Command command) {
-        BeginPush begin = command.getBeginPush();
-        if (States.inFormat(state, 5)
-                && !dataset.getGroup().isEmpty()
-                && begin.getExported().hasWrites()
-                && !begin.hasTimeMs()) {
-            OldPrograms.refuseLastRelease(
-                    command, "restore a group, or push an export to a member without a time or a cut");
-        }
-    }
-
     private static void requireWholeRestore(List<Dataset> members, Map<String, Push> pushes) {
         Set<String> restored = Maps.filterValues(pushes, Groups::mayBeOfRestore).keySet();
         if (!restored.isEmpty() && restored.size() < members.size()) {
@@ -242,9 +226,6 @@ public final class Groups {
         }
         requireOneLabel(labels(members, pushes));
         requireWholeRestore(members, pushes);
-        if (pushes.values().stream().anyMatch(Push::getOfRestore)) {
-            OldPrograms.refuseLastRelease(command, "activate a group that holds the pushes of an unfinished restore");
-        }
         pushes.forEach((name, push) -> VersionRules.change(state, offset, name, dataset -> {
             if (!PushKind.of(push).makesVersion()) {
                 throw Rejections.invalid("Only a user's push can be released");

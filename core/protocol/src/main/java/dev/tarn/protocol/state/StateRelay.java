@@ -3,6 +3,7 @@ package dev.tarn.protocol.state;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
@@ -102,13 +103,16 @@ public final class StateRelay {
         ControlFold.checkFormat(initial.getFormat());
         this.loop = loop;
         this.fold = fold;
-        this.state = initial.getPartial() || OldPrograms.wasAltered(initial)
-                ? ControlFold.EMPTY
-                : DurationKeys.marked(initial);
+        this.state = initial.getPartial() || wasAltered(initial) ? ControlFold.EMPTY : DurationKeys.marked(initial);
         this.tailStart = state.getNextOffset();
         this.notableOffset = state.getNextOffset();
         this.changedOffset = state.getNextOffset();
         this.awaitedOffset = state.getNextOffset();
+    }
+
+    /** Release 0.5.0 gave programs of 0.4.0 an altered state, which such a server may have saved. */
+    private static boolean wasAltered(ClusterState state) {
+        return state.getDatasetsMap().values().stream().anyMatch(Dataset::getPastLastRelease);
     }
 
     public ClusterState state() {
@@ -239,11 +243,6 @@ public final class StateRelay {
     /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */
     void receive(ByteString snapshot) throws IOException {
         ClusterState received = Snapshots.decode(snapshot);
-        if (OldPrograms.wasAltered(received)) {
-            throw new TarnException(
-                    ErrorCode.UNAVAILABLE,
-                    "The state comes from a server of release 0.4.0, which has missed the upgrade");
-        }
         reset(received);
         share(new Snapshot(snapshot, received.getNextOffset()));
     }

@@ -3,12 +3,9 @@ package dev.tarn.protocol.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.BeginRewrite;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.ReleaseGroup;
 import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
 import java.util.List;
@@ -56,7 +53,7 @@ class GroupRulesTest {
         tarn.release(ids, "east");
         tarn.load("a", ids);
 
-        assertThatThrownBy(() -> tarn.run("a", Operator.abort(ids.get(0)))).hasMessageContaining("release 0.4.0");
+        assertThatThrownBy(() -> tarn.run("a", Operator.abort(ids.get(0)))).hasMessageContaining("tarn abort group");
         assertThat(tarn.stateOf("b", ids.get(1))).isEqualTo(PushState.ON_TRIAL);
 
         tarn.inGroup(Operator.abort(ids.get(0)));
@@ -95,28 +92,6 @@ class GroupRulesTest {
         assertThatThrownBy(() -> tarn.release(List.of(backup), "east")).hasMessageContaining("unfinished restore");
         tarn.deleteGroup();
         assertThat(tarn.stateOf("a", backup)).isEqualTo(PushState.ABORTED);
-    }
-
-    @Test
-    void aProgramOfTheLastReleaseNeitherBeginsNorServesARestore() {
-        LogPosition old = LogPosition.newBuilder().setKnownFormat(4).build();
-        BeginPush.Builder begin =
-                BeginPush.newBuilder().setPushId(1_000).setResolvedAsOfMs(200).addCut(200);
-        begin.getExportedBuilder().getWritesBuilder().setDatasetId(1);
-        Runnable push = () -> tarn.run("a", Command.newBuilder().setSeen(old).setBeginPush(begin));
-        assertThatThrownBy(push::run).hasMessageContaining("release 0.4.0 can no longer restore a group");
-        begin.setNow(Operator.NOTHING);
-        assertThatThrownBy(push::run).hasMessageContaining("release 0.4.0 can no longer restore a group");
-        begin.setTimeMs(200);
-        push.run();
-
-        List<Long> restore = Operator.MEMBERS.stream()
-                .map(name ->
-                        tarn.hold(name, "backup", 300, own -> own.setLabel("m1").setOfRestore(true)))
-                .toList();
-        ReleaseGroup release = ReleaseGroup.newBuilder().addAllPushIds(restore).build();
-        assertThatThrownBy(() -> tarn.inGroup(Command.newBuilder().setSeen(old).setReleaseGroup(release)))
-                .hasMessageContaining("release 0.4.0");
     }
 
     @Test

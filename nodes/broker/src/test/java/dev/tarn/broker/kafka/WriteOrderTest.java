@@ -38,18 +38,6 @@ class WriteOrderTest {
         assertThat(appends(attempt(FAR, stamp(), put("key")))).isTrue();
     }
 
-    /** A writer of 0.4.0 sends no stamp, and an existing Kafka heeds none. */
-    @Test
-    @KnownBug(value = "S615", failsWith = "a held attempt without a stamp passes a newer write")
-    void soIsOneWithoutAStamp() {
-        MemoryRecords held = attempt(FAR, RecordBatch.NO_PARTITION_LEADER_EPOCH, put("key"));
-        nowMs += 2_000;
-        assertThat(appends(attempt(NEAR, stamp(), put("key")))).isTrue();
-        assertThat(appends(held))
-                .as("a held attempt without a stamp passes a newer write")
-                .isFalse();
-    }
-
     @Test
     void aGraceLetsOnlyAPromptAttemptPass() {
         int before = AttemptStamps.of(nowMs, 400);

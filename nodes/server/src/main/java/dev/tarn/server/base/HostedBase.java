@@ -6,9 +6,11 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.migrate.DoubtfulRewrites;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
@@ -34,6 +36,8 @@ public final class HostedBase {
     private static final Logger LOG = LoggerFactory.getLogger(HostedBase.class);
     private static final long RETRY_MS = 1_000;
     private static final long WARM_BYTES = 256L << 20;
+
+    private static final String NO_DICTIONARY = "A partition of a compressed push lacks its dictionary";
 
     private enum Stage {
         OPENING,
@@ -109,8 +113,8 @@ public final class HostedBase {
 
     void update(Push latest) {
         push = latest;
-        if (stage == Stage.WHOLE && hasEarlierSeal()) {
-            unseal();
+        if (stage == Stage.WHOLE && (hasEarlierSeal() || endsBeforeItsDictionary())) {
+            becomeWhole();
         }
         sealIfComplete();
     }
@@ -155,6 +159,12 @@ public final class HostedBase {
         } catch (BadPushException bad) {
             return Optional.of(bad.failure());
         }
+        if (manifest.getCompressed()
+                && manifest.getPartitions(partition).getEndOffset() > 0
+                && base.coding().equals(Coding.PLAIN)) {
+            return Optional.of(
+                    PushFailure.newBuilder().setMessage(NO_DICTIONARY).build());
+        }
         base.warm(WARM_BYTES);
         if (States.push(replica.dataset(), push.getRewrites())
                 .filter(Push::getPatch)
@@ -179,11 +189,25 @@ public final class HostedBase {
     private void becomeWhole() {
         if (hasEarlierSeal()) {
             unseal();
+        } else if (endsBeforeItsDictionary()) {
+            // The replica doesn't halt, since it must load the push that mends this.
+            stage = Stage.FAILED;
+            replica.basesChanged();
+            replica.warn("can't serve a version", NO_DICTIONARY + ". Push the dataset again");
         } else {
             stage = Stage.WHOLE;
             check = new LayerCheck(replica, this);
             replica.basesChanged();
         }
+    }
+
+    /** Then no copy of this partition has the dictionary. See {@link DoubtfulRewrites}. */
+    private boolean endsBeforeItsDictionary() {
+        Manifest manifest = push.getManifest();
+        return manifest.getCompressed()
+                && Partitions.at(manifest.getPartitionsList(), replica.id().partition())
+                                .getEndOffset()
+                        == 0;
     }
 
     /** Whether the push has been sealed anew, with other deletes in this partition, or mended. */

@@ -1,7 +1,6 @@
 package dev.tarn.server.host;
 
 import dev.tarn.proto.ClusterState;
-import dev.tarn.protocol.control.States;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replication.LogEnds;
 import dev.tarn.server.space.Room;
@@ -46,10 +45,5 @@ public record Host(
         if (amount > 0) {
             count.in(resources.meters()).increment((double) amount);
         }
-    }
-
-    /** An embedded reader can't turn to the log, so it takes any feed until the cluster is in format 3. */
-    public boolean needsExactFeed() {
-        return !embedded() || States.inFormat(state().get(), 3);
     }
 }

@@ -92,7 +92,7 @@ public final class HostedReplica {
             lossesAccepted = host.disk().lossesAccepted(id, dataset);
             doublings = host.disk().raiseDoublings(id, Partitions.keptDoublings(dataset, id.partition()));
             store = StreamStore.open(directory, host.resources().sizes().segment());
-            exact = Refetch.opensExact(host.disk().streamDir(id), store, host.needsExactFeed());
+            exact = Refetch.opensExact(host.disk().streamDir(id), store);
             return noted;
         };
         life.when(
@@ -373,7 +373,7 @@ public final class HostedReplica {
 
     /** Whether it may yet drop its stream store, so that a rolling upgrade must not go on. */
     boolean mayRefetch() {
-        return !exact && host.needsExactFeed() && host.logLost().get().isEmpty();
+        return !exact && host.logLost().get().isEmpty();
     }
 
     void becomeExact() {

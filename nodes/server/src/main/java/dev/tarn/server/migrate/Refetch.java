@@ -64,12 +64,12 @@ public final class Refetch {
         this.activity = activity;
     }
 
-    /** Blocks. An empty store is exact if it will take only exact feeds. */
-    public static boolean opensExact(Path directory, StreamStore store, boolean needsExactFeed) {
+    /** Blocks. An empty store is exact, since it takes only exact chunks. */
+    public static boolean opensExact(Path directory, StreamStore store) {
         if (Files.exists(directory.resolve(NOTE))) {
             return true;
         }
-        boolean exact = needsExactFeed && isEmpty(store);
+        boolean exact = isEmpty(store);
         if (exact) {
             noteExact(directory);
         }

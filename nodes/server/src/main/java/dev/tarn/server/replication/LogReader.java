@@ -193,9 +193,9 @@ public final class LogReader {
                 activity.after(RETRY_MS, this::heartbeat);
                 return;
             }
-            // An older server would go on expiring values by the records that have no limit.
-            beat.setExpiry(expiry.next(replica.stream().state(), sentMs).toBuilder()
-                    .setRequired(States.inFormat(host.state().get(), 3)));
+
+            beat.setExpiry(
+                    expiry.next(replica.stream().state(), sentMs).toBuilder().setRequired(true));
         }
         activity.when(
                 host.resources()

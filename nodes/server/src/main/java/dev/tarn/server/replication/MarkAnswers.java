@@ -28,12 +28,6 @@ final class MarkAnswers {
                 || FeedRules.generation(dataset) != ask.getGeneration()) {
             throw lacksMarks();
         }
-        if (!ask.hasNoteBelow()
-                && !ask.getHeedsTrust()
-                && dataset.getFeedsList().stream().anyMatch(feed -> FeedRules.misleadsLastRelease(dataset, feed))) {
-            throw new TarnException(
-                    ErrorCode.INVALID, "A `tarn ingest` of release 0.4.0 could count messages twice here. Upgrade it");
-        }
         long below = ask.hasNoteBelow() ? ask.getNoteBelow() : replica.position();
         // A push is the cure for missing records, so those must not keep it from trimming.
         boolean givesUp = ask.getLastTry() && dataset.getLogFault().getKind() == LogFault.Kind.RECORDS_MISSING;

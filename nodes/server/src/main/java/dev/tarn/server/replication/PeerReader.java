@@ -144,7 +144,7 @@ public final class PeerReader {
     }
 
     private CompletableFuture<Step> store(Answer answer, boolean bulk) {
-        if (!answer.feed().getExact() && host.needsExactFeed()) {
+        if (!answer.feed().getExact()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
         }
         if (answer.feed().getDoublings() > replica.doublings()) {

@@ -16,7 +16,6 @@ import dev.tarn.proto.StreamReply;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.host.Halt;
@@ -151,11 +150,7 @@ public final class ReplicationServer {
             return CompletableFuture.completedFuture(feed(replica, null, arrivedMs));
         }
         return replica.jobs()
-                .use(
-                        replica.activity(),
-                        executor,
-                        () -> OldReaders.checked(
-                                fetch, replica.dataset(), replica.stream().readChunk(fetch.getFrom(), maxBytes)))
+                .use(replica.activity(), executor, () -> replica.stream().readChunk(fetch.getFrom(), maxBytes))
                 .thenApply(chunk -> feed(replica, chunk, arrivedMs));
     }
 
@@ -179,10 +174,6 @@ public final class ReplicationServer {
 
     public CompletableFuture<Reply> answer(FetchBase fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        // An old reader shows no failure of a probe.
-        if (!fetch.getProbe()) {
-            OldReaders.check(fetch.getRecordFormat(), replica.dataset(), fetch.getPushId());
-        }
         long from = checkOffset(fetch.getFrom());
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
@@ -234,11 +225,6 @@ public final class ReplicationServer {
 
     public CompletableFuture<Reply> answer(ScanRows scan) {
         HostedReplica replica = find(scan.getDatasetId(), scan.getPartition());
-        if (scan.getScanId() != 0 && scan.getDeletesTo() == 0) {
-            States.version(replica.dataset(), scan.getVersion())
-                    .ifPresent(version ->
-                            OldReaders.check(scan.getRecordFormat(), replica.dataset(), version.getPushId()));
-        }
         return scans.answer(replica, scan)
                 .thenApply(page -> Reply.newBuilder().setRowPage(page).build());
     }

@@ -65,8 +65,6 @@ public final class CheckpointWriter {
         writer = replica.writer();
         push = base.push();
         batchLog = BatchPartition.of(replica, push.getId());
-        // A server of release 0.2.0 would misplace the parts of these deltas in the next checkpoint.
-        States.requireFormat(replica.host().state().get(), 3, "A checkpoint");
         HeldVersion held = Checkpoints.source(replica.dataset(), push)
                 .map(version -> replica.view().version(version.getNumber()))
                 .filter(version -> patchesOf(version).size() == push.getCoversCount() + push.getMergesCount())

@@ -11,7 +11,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replication.StreamWriter;
@@ -40,8 +39,6 @@ public final class Digester {
     private final Digest request;
     private final CompletableFuture<DigestResult> result = new CompletableFuture<>();
     private final Budget budget;
-    /** Servers of 0.4.0 sum up the stored bytes, which differ between a version's layers before and after a checkpoint. */
-    private final boolean ofValues;
 
     private boolean done;
     private @Nullable TarnException refusal;
@@ -55,7 +52,6 @@ public final class Digester {
         resources = replica.host().resources();
         activity = replica.activity();
         writer = replica.writer();
-        ofValues = States.inFormat(replica.host().state().get(), 5);
     }
 
     public CompletableFuture<DigestResult> run() {
@@ -132,7 +128,7 @@ public final class Digester {
                     done = true;
                     break;
                 }
-                byte[] value = ofValues ? rows.value(row) : row.stored();
+                byte[] value = rows.value(row);
                 count(row.key(), value);
                 bytes += value.length;
             } catch (RowCursor.Oversized row) {
@@ -142,7 +138,7 @@ public final class Digester {
                     done = true;
                     break;
                 }
-                count(row.key(), Long.toString(ofValues ? 0 : row.offset()).getBytes(UTF_8));
+                count(row.key(), "0".getBytes(UTF_8));
             }
         }
         return bytes;

@@ -30,7 +30,7 @@ public final class PeerSurvey {
     public record Answer(String address, StreamReply feed, long freshAsOfMs) {
         public static Answer of(Host host, String address, StreamReply feed, long sentMs) {
             // The stream of an earlier release is of no use, though its bases are.
-            StreamReply usable = feed.getFormat() == StreamChunk.FORMAT && (feed.getExact() || !host.needsExactFeed())
+            StreamReply usable = feed.getFormat() == StreamChunk.FORMAT && feed.getExact()
                     ? feed
                     : feed.toBuilder().setIncomplete(true).build();
             return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);

@@ -13,8 +13,8 @@ import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.Lineage;
-import dev.tarn.protocol.control.States;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,7 +29,7 @@ public final class ClusterCommand {
         @Override
         protected void run(Admin admin) {
             ClusterState state = admin.state();
-            States.requireUpgraded(state, "A record of the members");
+            FormatGate.requireOpen(state);
             Members members = state.getMembers();
             Optional<String> difference = Memberships.difference(members, Memberships.of(cluster()));
             ObjectNode document = Output.object()
@@ -62,7 +62,7 @@ public final class ClusterCommand {
 
         @Override
         protected void run(Admin admin) {
-            States.requireUpgraded(admin.state(), "Changing the members");
+            FormatGate.requireOpen(admin.state());
             Members members = Memberships.of(cluster());
             Optional<String> difference = Memberships.difference(admin.state().getMembers(), members);
             if (difference.isPresent() && !confirmed) {

@@ -111,6 +111,7 @@ public final class StatusCommand extends Subcommand {
                 new Listing("refusals", "name", "writes_refused")
                         .addAll(overview.path("datasets").findParents("writes_refused")),
                 new Listing("nodes", "name", "role", "state", "cause").addAll(troubledNodes(regions)),
+                new Listing("upgrade", "waits_for").addAll(overview.path("upgrade")),
                 new Listing("log links", "link", "state", "hub").addAll(overview.path("log_links")),
                 new Listing("log disks", "node", "state", "copy", "cause").addAll(overview.path("log_disks")));
         print(

@@ -20,7 +20,6 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.DatasetSettings;
-import dev.tarn.protocol.rules.DatasetUses;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
@@ -303,10 +302,6 @@ public final class DatasetCommand {
         @Override
         protected void run(Admin admin) {
             Dataset dataset = await(admin.describe(name));
-            if (!confirmed) {
-                // The controller asks again, but one of release 0.4.0 doesn't.
-                DatasetUses.requireNone(dataset);
-            }
             await(admin.deleteDataset(dataset, !confirmed, without.names));
             print(Output.object().put("deleted", name), "Deleted " + name + ".");
         }

@@ -20,7 +20,6 @@ import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.OtherLedgers;
-import dev.tarn.protocol.control.States;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
 import java.io.BufferedOutputStream;
@@ -109,7 +108,7 @@ public record LedgerCopy(SavedLedger saved) {
             await(erasures.erase(dataset, some, new Session()));
         }
         ClusterState state = client.admin().state();
-        if (size() > 0 && States.inFormat(state, 5) && !OtherLedgers.all(state).containsKey(saved.getDatasetId())) {
+        if (size() > 0 && !OtherLedgers.all(state).containsKey(saved.getDatasetId())) {
             // This is all that the cluster can know of that dataset, so its exports may now be loaded.
             await(erasures.leave(saved.getDatasetId()));
         }

@@ -388,7 +388,7 @@ public final class ExportCommand extends Subcommand {
                 .filter(patch -> patch.hasEventsFromMs() || age.hasEventsFromMs())
                 .map(patch -> patch.hasEventsFromMs() ? Math.max(ofBase, patch.getEventsFromMs()) : ofBase);
         Stream.concat(noted, patched).max(Long::compare).ifPresent(latestMs -> {
-            if (ExportFile.isBackup(file) && States.inFormat(state, 5)) {
+            if (ExportFile.isBackup(file)) {
                 age.setEventsNotedBeforeMs(latestMs);
             } else {
                 age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), latestMs));

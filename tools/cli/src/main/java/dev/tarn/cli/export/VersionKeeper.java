@@ -37,17 +37,15 @@ final class VersionKeeper implements AutoCloseable {
     }
 
     private void send(VersionHold asked) {
-        if (States.inFormat(admin.state(), 5)) {
-            hasAsked = true;
-            admin.submit(Command.newBuilder()
-                            .setDataset(dataset.getSpec().getName())
-                            .setDatasetId(dataset.getId())
-                            .setHoldVersion(asked)
-                            .build())
-                    .handle((_, _) -> true)
-                    .completeOnTimeout(false, PATIENCE_MS, MILLISECONDS)
-                    .join();
-        }
+        hasAsked = true;
+        admin.submit(Command.newBuilder()
+                        .setDataset(dataset.getSpec().getName())
+                        .setDatasetId(dataset.getId())
+                        .setHoldVersion(asked)
+                        .build())
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, PATIENCE_MS, MILLISECONDS)
+                .join();
     }
 
     @Override

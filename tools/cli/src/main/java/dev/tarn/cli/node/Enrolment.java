@@ -1,5 +1,7 @@
 package dev.tarn.cli.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.UInt32Value;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CheckIn;
@@ -19,8 +21,10 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.security.Keyring;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -30,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks the controllers whether a node may start. A whole cluster starts with none to ask, and by then a log node could
  * have changed Kafka's quorum. So a log node keeps a note of the members, and goes by that.
+ *
+ * <p>On a secure cluster, each node also says whether its certificate states its role, until it hears that the cluster is in the format
+ * which requires that. It keeps a note of this too, and from then on refuses certificates that state none.
  */
 final class Enrolment {
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
@@ -41,14 +48,20 @@ final class Enrolment {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration NOTE_PERIOD = Duration.ofSeconds(3);
 
+    private static final int STATED_ROLES_FORMAT = 6;
+
     private final ClusterConfig cluster;
     private final NodeConfig node;
     private final NoteFile<Members> note;
+    private final NoteFile<UInt32Value> formatNote;
+    private final Optional<Keyring> keyring;
 
     Enrolment(ClusterConfig cluster, NodeConfig node) {
         this.cluster = cluster;
         this.node = node;
         note = new NoteFile<>(Path.of(node.dir(), "members-" + cluster.id()), Members.getDefaultInstance());
+        formatNote = new NoteFile<>(Path.of(node.dir(), "format-" + cluster.id()), UInt32Value.getDefaultInstance());
+        keyring = Optional.ofNullable(cluster.security()).map(Keyring::of);
     }
 
     /** Throws CONFLICT with the reason. */
@@ -58,10 +71,19 @@ final class Enrolment {
             throw new TarnException(
                     ErrorCode.CONFLICT, node.name() + " may not start. By its folder, " + ClusterFile.HAD_KAFKA);
         }
+        if (hasUnstatedRole()) {
+            LOG.warn(
+                    "The certificate of {} states no role, so a cluster in format {} refuses it. Run `tarn security renew {}`",
+                    node.name(),
+                    STATED_ROLES_FORMAT,
+                    node.name());
+        }
+        heedFormat(formatNote.read().getValue());
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
             CompletableFuture<Optional<NodeConfig>> old = oldController(transport);
             for (int attempt = 1; ; attempt++) {
-                Optional<CheckInResult> answer = ask(transport);
+                Optional<CheckInResult> answer = ask(transport, cluster.nodes(Role.CONTROLLER));
+                answer.ifPresent(result -> heedFormat(result.getFormat()));
                 old.join().ifPresent(controller -> {
                     throw OldPrograms.oldNode(node.name() + " may not start. Controller " + controller.name());
                 });
@@ -89,6 +111,7 @@ final class Enrolment {
                 SyncState.newBuilder().setNextOffset(Long.MAX_VALUE).setPosition(Lineage.position(ControlFold.EMPTY));
         return first(
                 transport,
+                cluster.nodes(Role.CONTROLLER),
                 Call.newBuilder().setSyncState(sync).build(),
                 (controller, reply) -> Optional.of(controller)
                         .filter(_ -> OldPrograms.isOne(reply.getStateUpdate().getPosition())));
@@ -108,25 +131,58 @@ final class Enrolment {
                 .flatMap(members -> Memberships.refusal(members, Memberships.of(cluster)));
     }
 
-    /** Keeps the note up to date. It never returns. */
-    void keepNote() throws InterruptedException {
+    /** Call it once the node has started. It goes on in a thread of its own, for as long as a note can change. */
+    void keepNotes() {
+        if (hasMoreToNote()) {
+            Thread.ofPlatform().name("tarn-check-in").daemon().start(this::checkInAgainAndAgain);
+        }
+    }
+
+    private boolean hasMoreToNote() {
+        return node.role() == Role.LOG
+                || (keyring.isPresent() && formatNote.read().getValue() < STATED_ROLES_FORMAT);
+    }
+
+    private void checkInAgainAndAgain() {
+        List<NodeConfig> near = cluster.nodes(Role.CONTROLLER, node.region());
+        List<NodeConfig> controllers =
+                node.role() == Role.LOG || near.isEmpty() ? cluster.nodes(Role.CONTROLLER) : near;
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
-            while (true) {
-                ask(transport)
-                        .map(CheckInResult::getMembers)
-                        .filter(members -> members.getLogRegionsCount() > 0 && !members.equals(note.read()))
-                        .ifPresent(note::write);
-                Thread.sleep(NOTE_PERIOD);
+            while (hasMoreToNote()) {
+                ask(transport, controllers).ifPresent(this::takeNotes);
+                Uninterruptibles.sleepUninterruptibly(NOTE_PERIOD);
             }
         }
     }
 
-    /** The first answer of any controller. */
-    private Optional<CheckInResult> ask(NettyTransport transport) {
+    private void takeNotes(CheckInResult answer) {
+        Members members = answer.getMembers();
+        if (node.role() == Role.LOG && members.getLogRegionsCount() > 0 && !members.equals(note.read())) {
+            note.write(members);
+        }
+        if (keyring.isPresent() && answer.getFormat() > formatNote.read().getValue()) {
+            heedFormat(answer.getFormat());
+            formatNote.write(UInt32Value.of(answer.getFormat()));
+        }
+    }
+
+    private void heedFormat(int format) {
+        if (format >= STATED_ROLES_FORMAT) {
+            keyring.ifPresent(Keyring::requireStatedRoles);
+        }
+    }
+
+    private boolean hasUnstatedRole() {
+        return keyring.filter(ring -> !ring.keys().own().statesRole()).isPresent();
+    }
+
+    /** The first answer of any of these controllers. */
+    private Optional<CheckInResult> ask(NettyTransport transport, List<NodeConfig> controllers) {
         CheckIn.Builder checkIn = CheckIn.newBuilder()
                 .setNode(node.name())
                 .setMembers(Memberships.of(cluster))
-                .setKnownFormat(ControlFold.FORMAT);
+                .setKnownFormat(ControlFold.FORMAT)
+                .setUnstatedRole(hasUnstatedRole());
         if (node.role() == Role.SERVER) {
             checkIn.setServer(Server.newBuilder()
                     .setName(node.name())
@@ -134,14 +190,17 @@ final class Enrolment {
                     .setAddress(node.address()));
         }
         Call call = Call.newBuilder().setCheckIn(checkIn).build();
-        return first(transport, call, (_, reply) -> Optional.of(reply.getCheckInResult()))
+        return first(transport, controllers, call, (_, reply) -> Optional.of(reply.getCheckInResult()))
                 .join();
     }
 
     private <T> CompletableFuture<Optional<T>> first(
-            NettyTransport transport, Call call, BiFunction<NodeConfig, Reply, Optional<T>> meaning) {
+            NettyTransport transport,
+            List<NodeConfig> controllers,
+            Call call,
+            BiFunction<NodeConfig, Reply, Optional<T>> meaning) {
         CompletableFuture<Optional<T>> first = new CompletableFuture<>();
-        CompletableFuture.allOf(cluster.nodes(Role.CONTROLLER).stream()
+        CompletableFuture.allOf(controllers.stream()
                         .map(controller -> transport
                                 .call(controller.address(), call, TIMEOUT_MS)
                                 .thenAccept(reply -> first.complete(meaning.apply(controller, reply))))

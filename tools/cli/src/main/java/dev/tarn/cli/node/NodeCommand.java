@@ -69,7 +69,6 @@ public abstract class NodeCommand extends Subcommand {
         }
     }
 
-    /** For a log node it never returns. */
     private void start(NodeConfig node, Closer monitors) throws InterruptedException {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
@@ -80,9 +79,7 @@ public abstract class NodeCommand extends Subcommand {
         RunningNode started = starter.start(cluster, node, monitoring.registry());
         monitoring.setReadiness(started::ready);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
-        if (role == Role.LOG) {
-            enrolment.keepNote();
-        }
+        enrolment.keepNotes();
     }
 
     /** At its first start, a node has yet to make its folder. */

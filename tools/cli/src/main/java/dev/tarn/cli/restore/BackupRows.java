@@ -97,9 +97,6 @@ public final class BackupRows {
 
     /** Appends the backup's write ids to the stream, and returns what its push must say of it. */
     static Exported carryIds(TarnClient client, Dataset dataset, BackupFile file, Exported export) {
-        if (!States.inFormat(client.admin().state(), 5)) {
-            return export;
-        }
         ErasedKeys erased = Inheritance.of(client, dataset, List.of(export), true, Confirmed.of(Check.MISSING_ERASURES))
                 .leftOut();
         BackupIds ids = new BackupIds(client, dataset, erased);

@@ -15,7 +15,6 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
@@ -95,9 +94,7 @@ public final class FileWrite {
         boolean isSaved = false;
         try {
             FileFeed.Identity identity = feedName == null ? null : feedName.of(files, rules);
-            boolean isUnnamed = feedName == null
-                    && rules.merges()
-                    && States.inFormat(client.admin().state(), 4);
+            boolean isUnnamed = feedName == null && rules.merges();
             Long fingerprint = isUnnamed && !files.hasPipe() ? files.fingerprint(rules.text()) : null;
             pipe = isUnnamed && files.hasPipe() && rules.id() != null
                     ? new PipedIds(client, dataset, rules, confirmed)

@@ -1,8 +1,9 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.broker.kafka.CurrentRequest;
-import dev.tarn.log.KafkaClients;
+import dev.tarn.log.AttemptStamps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.OldPrograms;
@@ -11,17 +12,19 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 
-/** Refuses the writes of programs from before release 0.4.0, which may reach the log and no other node. */
-final class OldWriters {
-    private OldWriters() {}
+/**
+ * Refuses streamed writes that carry no {@linkplain AttemptStamps stamp}, since such a batch could land on top of a newer write after
+ * its caller has given up. Programs of release 0.4.0 and earlier send none, and may reach the log and no other node.
+ */
+final class UnstampedWrites {
+    private UnstampedWrites() {}
 
-    /** Why the caller that this thread serves may not append these records, if there is a reason. */
+    /** Why the caller that this thread serves may not append these records, if there is a reason. Ask before the append. */
     static Optional<String> objection(TopicPartition partition, MemoryRecords records) {
-        boolean refused = CurrentRequest.clientId()
-                        .filter(id -> !id.startsWith(KafkaClients.ID_PREFIX))
-                        .isPresent()
+        boolean refused = CurrentRequest.clientId().isPresent()
                 && KafkaLayout.isStream(partition.topic())
-                && LostOffsets.any(records, OldWriters::isWrite);
+                && !Iterables.all(records.batches(), batch -> AttemptStamps.isStamp(batch.partitionLeaderEpoch()))
+                && LostOffsets.any(records, UnstampedWrites::isWrite);
         return refused ? Optional.of(OldPrograms.refusal().getMessage()) : Optional.empty();
     }
 
