@@ -68,11 +68,6 @@ abstract sealed class ForwardingSession extends Session permits SessionByDataset
     }
 
     @Override
-    synchronized void demand(int partition, long position) {
-        real().demand(partition, position);
-    }
-
-    @Override
     synchronized long tokensVersion() {
         return real().tokensVersion();
     }

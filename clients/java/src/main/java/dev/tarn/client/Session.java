@@ -204,11 +204,6 @@ public sealed class Session permits ForwardingSession {
         }
     }
 
-    /** Its reads wait for this position. That isn't shared, since the log may stop before any replica has it. */
-    synchronized void demand(int partition, long position) {
-        positions.raise(partition, position);
-    }
-
     /** The newest version that a token has led it to, be that the token of another member of its group. */
     synchronized long tokensVersion() {
         return tokensVersion;

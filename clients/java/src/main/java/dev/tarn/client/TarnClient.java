@@ -9,6 +9,7 @@ import dev.tarn.client.route.Peers;
 import dev.tarn.client.route.Router;
 import dev.tarn.client.write.Handover;
 import dev.tarn.client.write.NoLog;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.client.write.Writer;
 import dev.tarn.log.Log;
 import dev.tarn.log.PositionedLog;
@@ -55,6 +56,7 @@ public final class TarnClient implements AutoCloseable {
     private final Router router;
     private final Reader reader;
     private final Writer writer;
+    private final WriteCounter counter;
     private final String region;
     private final Admin admin;
 
@@ -81,6 +83,7 @@ public final class TarnClient implements AutoCloseable {
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
                 loop, this.log, control, commands, new Handover(loop, transport, this.log, router, lifetime), lifetime);
+        counter = new WriteCounter(loop, transport, control, region, commands::newId);
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {
@@ -293,6 +296,11 @@ public final class TarnClient implements AutoCloseable {
 
     public Admin admin() {
         return admin;
+    }
+
+    @Internal
+    public WriteCounter counter() {
+        return counter;
     }
 
     public String region() {

@@ -6,7 +6,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
 /**
@@ -116,6 +118,17 @@ public final class DatasetCodec {
 
     public UpdateCodec updates() {
         return updates;
+    }
+
+    /** Those of the names that reads show as fields, each once and by its present name. */
+    public List<String> shownFields(Collection<String> names) {
+        return names.isEmpty() || isBytes() || schemas.currentId() == 0
+                ? List.of()
+                : names.stream()
+                        .flatMap(name -> Stream.ofNullable(Names.find(schemas.newestValue(), name)))
+                        .map(Schema.Field::name)
+                        .distinct()
+                        .toList();
     }
 
     public boolean isOrdered() {

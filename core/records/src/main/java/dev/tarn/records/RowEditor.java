@@ -84,6 +84,29 @@ public final class RowEditor {
                 schemas, highestId, schemas.value(highestId).getFields(), cells, hasBase || outlivesItsStart());
     }
 
+    /** Replaces each large value by a small one that isn't null. */
+    RowEditor hollow() {
+        cells.replaceAll(cell -> {
+            Part last = cell.last();
+            return cell.parts().size() == 1 && last.bytes().remaining() <= UpdateCodec.SMALL_FIELD_BYTES
+                    ? cell
+                    : new Cell(new Part(last.schemaId(), last.field(), ByteBuffer.wrap(standIn(last.field()))));
+        });
+        return this;
+    }
+
+    static byte[] standIn(Schema.Field field) {
+        Sink out = new Sink();
+        Schema type = field.schema();
+        if (type.isUnion()) {
+            int branch = type.getTypes().get(0).getType() == Schema.Type.NULL ? 1 : 0;
+            out.writeLong(branch);
+            type = type.getTypes().get(branch);
+        }
+        Defaults.writeSmallest(type, out);
+        return out.toBytes();
+    }
+
     /** Whether a field of that schema is set or has a default, and is not null. */
     boolean hasValue(int schemaId, Schema.Field field) {
         Integer place = placeOf(Names.all(schemas.value(schemaId), field));

@@ -1,5 +1,7 @@
 package dev.tarn.records;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
@@ -22,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class UpdateCodec {
     /** Stands in place of the schema id at the start of an unfinished row. */
     public static final byte UNFINISHED = 0;
+
+    /** No null is larger, nor any number or time by which writes are ordered. */
+    public static final int SMALL_FIELD_BYTES = 32;
+
+    private static final int SMALL_ROW_BYTES = 256;
 
     private final Schemas schemas;
 
@@ -139,6 +146,22 @@ public final class UpdateCodec {
         Sink out = new Sink();
         Defaults.writeSmallest(schemas.field(schemaId, name).schema(), out);
         return out.toBytes();
+    }
+
+    /** A small value of the field that isn't null. */
+    public byte[] standIn(int schemaId, String name) {
+        return RowEditor.standIn(schemas.field(schemaId, name));
+    }
+
+    /** A small value that has the same null fields and the same order as this one. */
+    public byte[] hollow(byte[] value) {
+        if (schemas.isBytes()) {
+            return new byte[0];
+        }
+        return value.length <= SMALL_ROW_BYTES || isUnfinished(value, 0, value.length)
+                ? value
+                : requireNonNull(
+                        edit(ByteBuffer.wrap(value), List.of()).hollow().build());
     }
 
     /** The number of items in an append. */

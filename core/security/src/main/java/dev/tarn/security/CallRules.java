@@ -20,7 +20,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
     public void check(Caller caller, Call call) {
         switch (call.getKindCase()) {
             case SYNC_STATE, DESCRIBE_SERVER, DESCRIBE_NODE -> {}
-            case OVERRIDE_GUARD, CHECK_IN -> caller.require(Right.ADMIN, Rights.EVERYTHING);
+            case OVERRIDE_GUARD, CHECK_IN, WATCH_KEYS, COUNT_WRITES -> caller.require(Right.ADMIN, Rights.EVERYTHING);
             case COMMAND -> check(caller, call.getCommand());
             case FETCH_STREAM -> checkRead(caller, call.getFetchStream().getDatasetId());
             case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());

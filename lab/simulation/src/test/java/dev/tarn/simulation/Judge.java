@@ -34,7 +34,11 @@ final class Judge {
     /** What a session has seen: a version, and for each key the fewest writes that explain it. */
     private record Floor(long version, int[] writes) {}
 
+    /** What a replica said that a write had found in a version: a row, and so many of its fields. */
+    record Count(int write, long version, boolean hadRow, int fields) {}
+
     private final Oracle oracle;
+    private final List<Count> counts = new ArrayList<>();
     private final List<Long> savedMs = new ArrayList<>();
     private final List<Seen> seen = new ArrayList<>();
     /** A number that the user was never told, as after an aborted canary, reads as the one before it. */
@@ -71,6 +75,10 @@ final class Judge {
         seen.add(new Seen(answer, Math.max(ownWrites, promised), oracle.writes().size()));
     }
 
+    void add(Count count) {
+        counts.add(count);
+    }
+
     /** For a loss, which takes writes back: from now on only answers from this version on are judged. */
     void startOverAt(long version) {
         seen.clear();
@@ -100,7 +108,19 @@ final class Judge {
                 floors.put(answer.reader(), new Floor(answer.version(), writes));
             }
         }
+        counts.forEach(this::check);
         return seen.size();
+    }
+
+    private void check(Count count) {
+        List<Count> right = numbers.floorEntry(count.version()).getValue().stream()
+                .map(version ->
+                        oracle.row(version, oracle.writes().get(count.write()).key(), count.write()))
+                .map(row -> new Count(count.write(), count.version(), row != null, row == null ? 0 : row.size()))
+                .toList();
+        if (!right.contains(count)) {
+            throw new AssertionError(count + " is none of " + right);
+        }
     }
 
     /** For each key, the fewest writes after which it reads as it did, or -1. */

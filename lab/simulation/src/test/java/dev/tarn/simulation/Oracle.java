@@ -257,11 +257,15 @@ final class Oracle {
 
     /** What the key reads as in a version after so many writes, or null if it is absent. */
     Map<String, Object> read(Version version, int key, int upTo) {
-        if (writes.subList(0, upTo).contains(new Write(key, Change.ERASE, Map.of()))) {
-            return null;
-        }
-        Map<String, Object> fields = state(version, key, upTo).fields();
+        Map<String, Object> fields = row(version, key, upTo);
         return fields != null && fields.containsKey("required") ? fields : null;
+    }
+
+    /** The same, but a row that lacks a required field shows. */
+    Map<String, Object> row(Version version, int key, int upTo) {
+        return writes.subList(0, upTo).contains(new Write(key, Change.ERASE, Map.of()))
+                ? null
+                : state(version, key, upTo).fields();
     }
 
     boolean mayRead(Version version, int key, int upTo, Map<String, Object> answer) {

@@ -72,6 +72,11 @@ final class RandomUser {
         return this;
     }
 
+    RandomUser counting() {
+        writes.counts = new UserCounts(world, DATASET, judge, done);
+        return this;
+    }
+
     void run() {
         Dataset dataset = create();
         writes.feed = asFeed ? new UserFeed(simulation, oracle, dataset, writes.session) : null;
@@ -81,6 +86,7 @@ final class RandomUser {
         workFor(world.random.nextLong(5_000, 25_000));
         if (!world.oneIn(4)) {
             calm = false;
+            Optional.ofNullable(writes.counts).ifPresent(counts -> counts.mayFail = true);
             long faultsMs = world.random.nextLong(3_000, 10_000);
             RandomSchedule.inBackground(simulation, faultsMs);
             workFor(2 * faultsMs);

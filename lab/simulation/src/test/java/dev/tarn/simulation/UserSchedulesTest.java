@@ -68,6 +68,20 @@ class UserSchedulesTest {
     }
 
     @Test
+    void everyCountIsTheOracles() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 50);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(Long.getLong("simulation.seed", 1), count, _ -> Shape.of(3, 1), simulation -> {
+            RandomUser user = new RandomUser(simulation, done, simulation.world.oneIn(3)).counting();
+            (simulation.world.oneIn(2) ? user.growingAndRestoring() : user).run();
+        });
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 10) {
+            assertThat(done).contains("count", "count among faults", "patch", "rollback", "CHECKPOINT");
+        }
+    }
+
+    @Test
     void everyAnswerIsTheOracles() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
         Multiset<String> done = ConcurrentHashMultiset.create();

@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
+import dev.tarn.client.WriteResult;
 import dev.tarn.simulation.Oracle.Change;
 import dev.tarn.simulation.Oracle.Write;
 import java.time.Instant;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Streams to a simulated user's dataset. Each write is sent until it is saved, so their order needs no look at the log. */
 final class UserWrites {
@@ -26,8 +28,12 @@ final class UserWrites {
     /** With ids the stream is kept for longer than any schedule lasts, so only schedules without them trim it. */
     private final boolean ids;
 
+    private int lastTried = -1;
+
     /** Null unless the writes have marks in place of ids. */
     UserFeed feed;
+    /** Null unless the writes are counted. */
+    UserCounts counts;
     /** Whether most additions and appends have an event time. */
     boolean timed;
 
@@ -178,10 +184,15 @@ final class UserWrites {
         RecordWrite labelled = write.label().isEmpty() ? dated : dated.withLabel(write.label());
         List<RecordWrite> batch = List.of(ids ? labelled.withId("write " + index) : labelled);
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
-            var sent = world.pick(clients).tarn().records(name).writeAsync(batch, session);
-            return Optional.ofNullable(world.scheduler
-                            .await(RandomUser.PATIENCE_MS, "A write", sent)
-                            .failure())
+            SimClient client = world.pick(clients);
+            Supplier<WriteResult> send = () -> world.scheduler.await(
+                    RandomUser.PATIENCE_MS,
+                    "A write",
+                    client.tarn().records(name).writeAsync(batch, session));
+            boolean counted = counts != null && index > lastTried;
+            lastTried = Math.max(lastTried, index);
+            WriteResult result = counted ? counts.around(client, index, write.key(), session, send) : send.get();
+            return Optional.ofNullable(result.failure())
                     .map(failure -> write + " is not saved: " + failure.getMessage());
         });
     }

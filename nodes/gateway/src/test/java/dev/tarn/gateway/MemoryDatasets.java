@@ -9,10 +9,10 @@ import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.datasets.Datasets;
 import dev.tarn.gateway.datasets.HeardDeletions;
@@ -21,8 +21,10 @@ import dev.tarn.proto.Change;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SavedWrite;
 import dev.tarn.proto.SetSettings;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.proto.WriteCount;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
@@ -35,7 +37,6 @@ import dev.tarn.security.Caller;
 import dev.tarn.status.Overview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +49,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
 final class MemoryDatasets implements Datasets, Management {
@@ -63,10 +62,11 @@ final class MemoryDatasets implements Datasets, Management {
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
 
+    final AtomicInteger watches = new AtomicInteger();
+    final AtomicInteger openWatches = new AtomicInteger();
     final AtomicInteger refusals = new AtomicInteger();
     volatile CallerSocket lastWriter;
     volatile LongSupplier streamLagMs = () -> 40;
-    volatile long readMs;
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
     /** Asked once for each batch-get. */
@@ -81,8 +81,8 @@ final class MemoryDatasets implements Datasets, Management {
     /** Reads are answered only once this has ended. */
     volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
 
-    /** A count's read begins only once this has. */
-    volatile CompletableFuture<Void> reaching = CompletableFuture.completedFuture(null);
+    /** Counts end as this does. */
+    volatile CompletableFuture<Void> counting = CompletableFuture.completedFuture(null);
     /** Writes end only once this has. */
     volatile CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
 
@@ -98,12 +98,10 @@ final class MemoryDatasets implements Datasets, Management {
             "blobs",
             Dataset.newBuilder().setId(2).build()));
     private final Map<List<Object>, byte[]> values = new HashMap<>();
-    final List<Session> atTheEnd = new CopyOnWriteArrayList<>();
-    /** What servers know at the log's end, which the gateway may not have heard. */
-    private final Map<String, Dataset> fullest = new ConcurrentHashMap<>();
+    /** What each write found, by its offset, while any key is watched. */
+    private final Map<Long, byte[]> found = new HashMap<>();
 
-    private final Map<String, List<StreamRecord>> streams = new HashMap<>();
-    private final Map<Session, Integer> readUpTo = new ConcurrentHashMap<>();
+    private long nextOffset;
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
     private final List<Change> deletions = new ArrayList<>();
@@ -118,11 +116,9 @@ final class MemoryDatasets implements Datasets, Management {
             dataset.addSchemas(schema.replace('\'', '"'));
         }
         datasets.put(name, dataset.build());
-        fullest.merge(
-                name, dataset.build(), (one, other) -> one.getSchemasCount() > other.getSchemasCount() ? one : other);
     }
 
-    /** While replicas lag, reads show no later write, but in a session that has reached the log's end. */
+    /** While replicas lag, reads show no later write. */
     synchronized void setLagging(boolean lagging) {
         shown = lagging ? new HashMap<>(values) : values;
     }
@@ -130,27 +126,17 @@ final class MemoryDatasets implements Datasets, Management {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
-        return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view, options.session()), soon())
-                .thenCombine(answering, (result, _) -> result)
-                .thenCompose(result -> readMs == 0
-                        ? CompletableFuture.completedFuture(result)
-                        : new CompletableFuture<ReadResult<byte[]>>()
-                                .completeOnTimeout(result, readMs, TimeUnit.MILLISECONDS));
+        return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view), soon())
+                .thenCombine(answering, (result, _) -> result);
     }
 
-    private synchronized ReadResult<byte[]> lookUp(
-            String name, Function<KeyCodec, List<byte[]>> keys, View view, Session session) {
-        boolean current = atTheEnd.contains(session);
-        if (current) {
-            readUpTo.put(session, streams.get(name).size());
-        }
-        codec(name);
-        Dataset dataset = current ? fullest.getOrDefault(name, known(name)) : known(name);
-        DatasetCodec codec = DatasetCodec.of(dataset);
+    private synchronized ReadResult<byte[]> lookUp(String name, Function<KeyCodec, List<byte[]>> keys, View view) {
+        DatasetCodec codec = codec(name);
+        Dataset dataset = known(name);
         ViewFunction function = view == null ? null : codec.view(view);
         List<byte[]> found = new ArrayList<>();
         for (byte[] key : keys.apply(codec.keys())) {
-            byte[] value = (current ? values : shown).get(List.of(name, ByteString.copyFrom(key)));
+            byte[] value = shown.get(List.of(name, ByteString.copyFrom(key)));
             found.add(value == null || function == null ? value : function.apply(ByteBuffer.wrap(value)));
         }
         if (found.stream().anyMatch(value -> value != null && value.length > maxValueBytes)) {
@@ -172,7 +158,10 @@ final class MemoryDatasets implements Datasets, Management {
         Map<Integer, Long> positions = new HashMap<>();
         for (Write write : writes.apply(codec)) {
             StreamRecord record = WriteRecords.of(write);
-            positions.put(positions.size(), log(name, record));
+            if (openWatches.get() > 0) {
+                found.put(nextOffset, values.get(List.of(name, record.getKey())));
+            }
+            positions.put(positions.size(), nextOffset++);
             values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
                 case PUT -> PackedValues.unpack(record.getPut().toByteArray());
                 case SET ->
@@ -188,13 +177,6 @@ final class MemoryDatasets implements Datasets, Management {
                         }),
                         soon())
                 .thenApply(_ -> positions);
-    }
-
-    /** By itself, it is a write that the replicas ignore. Nothing is kept until a caller has asked for an end. */
-    synchronized long log(String name, StreamRecord record) {
-        List<StreamRecord> stream = streams.getOrDefault(name, new ArrayList<>());
-        stream.add(record);
-        return stream.size() - 1L;
     }
 
     @Override
@@ -271,30 +253,44 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
-    public synchronized CompletableFuture<StreamEnd> reachEnd(
-            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        codec(dataset);
-        atTheEnd.add(session);
-        List<StreamRecord> stream =
-                streams.computeIfAbsent(dataset, _ -> Collections.synchronizedList(new ArrayList<>()));
-        int end = stream.size();
+    public synchronized CompletableFuture<WriteCounter.Watch> watch(
+            String name, Function<Dataset, List<byte[]>> keys, Session session) {
+        codec(name);
+        Dataset dataset = known(name);
+        keys.apply(dataset);
+        watches.incrementAndGet();
+        openWatches.incrementAndGet();
         return CompletableFuture.supplyAsync(
-                        () -> new End(known(dataset), stream, end, () -> readUpTo.getOrDefault(session, 0)), soon())
-                .thenCombine(reaching, (reached, _) -> reached);
+                () -> new WriteCounter.Watch() {
+                    @Override
+                    public Dataset dataset() {
+                        return dataset;
+                    }
+
+                    @Override
+                    public List<CompletableFuture<WriteCount>> count(List<SavedWrite> writes) {
+                        openWatches.decrementAndGet();
+                        return writes.stream()
+                                .map(write -> counting.thenApply(_ -> countOf(name, write)))
+                                .toList();
+                    }
+                },
+                soon());
     }
 
-    private record End(Dataset dataset, List<StreamRecord> stream, int from, LongSupplier readUpTo)
-            implements StreamEnd {
-        @Override
-        public long seenBy(Session session, byte[] key) {
-            return readUpTo.getAsLong();
-        }
-
-        @Override
-        public CompletableFuture<?> readOthers(List<OwnWrite> own, ObjLongConsumer<StreamRecord> reader) {
-            IntStream.range(from, stream.size()).forEach(position -> reader.accept(stream.get(position), position));
-            return CompletableFuture.completedFuture(null);
-        }
+    private synchronized WriteCount countOf(String name, SavedWrite write) {
+        DatasetCodec codec = DatasetCodec.of(known(name));
+        byte[] row = found.get(write.getOffset());
+        List<String> fields = codec.shownFields(write.getFieldsList());
+        long filled = row == null || fields.isEmpty()
+                ? 0
+                : codec.values().reader().cells(row).stream()
+                        .filter(cell -> fields.contains(cell.field().name()))
+                        .count();
+        return WriteCount.newBuilder()
+                .setHadRow(row != null)
+                .setFilledFields((int) filled)
+                .build();
     }
 
     @Override

@@ -41,7 +41,7 @@ class RedisAnswersTest {
     }
 
     @Test
-    void aPipelineCountsItsOwnWritesAfterOneRead() throws IOException {
+    void aPipelineCountsItsOwnWritesInOneWatch() throws IOException {
         assertThat(gateway.redis("""
                         HSET members:1 connections 1
                         HSET members:1 connections 2 name ann
@@ -55,7 +55,7 @@ class RedisAnswersTest {
                         HMSET members:1 connections 5
                         DEL members:1
                         """)).matches(":1 :1 -ERR .* -ERR .* :1 \\+OK :1 :1 :0 \\+OK :1");
-        assertThat(gateway.datasets.batchSizes).containsExactly(1);
+        assertThat(gateway.datasets.watches).hasValue(1);
     }
 
     @Test

@@ -50,13 +50,6 @@ class RedisSessionsTest {
     }
 
     @Test
-    void theEndOfTheLogThatACountWaitsForBindsNoLaterRead() throws IOException {
-        Session own = connect("DEL blobs:k\n");
-
-        assertThat(gateway.datasets.atTheEnd).isNotEmpty().doesNotContain(own);
-    }
-
-    @Test
     void aCallThatFindsItsDatasetMadeAgainJoinsTheSuccessorsSession() throws IOException {
         Session waiting = connect("");
         waiting.observe(0, 1, 99);

@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 final class TestGateway implements AutoCloseable {
     static final int BUFFER_BYTES = 1 << 20;
 
-    final MemoryDatasets datasets;
+    final MemoryDatasets datasets = new MemoryDatasets();
     final MeterRegistry metrics = new SimpleMeterRegistry();
     final int httpPort;
     final int redisPort;
@@ -52,19 +52,14 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(int connections, Duration patience, int bufferBytes) {
-        this(new MemoryDatasets(), connections, patience, bufferBytes, null);
+        this(connections, patience, bufferBytes, null);
     }
 
     TestGateway(Tls tls) {
-        this(new MemoryDatasets(), 100, Duration.ofMinutes(1), 64 * BUFFER_BYTES, tls);
+        this(100, Duration.ofMinutes(1), 64 * BUFFER_BYTES, tls);
     }
 
-    TestGateway(MemoryDatasets shared) {
-        this(shared, 100, Duration.ofMinutes(1), BUFFER_BYTES, null);
-    }
-
-    private TestGateway(MemoryDatasets datasets, int connections, Duration patience, int bufferBytes, Tls tls) {
-        this.datasets = datasets;
+    private TestGateway(int connections, Duration patience, int bufferBytes, Tls tls) {
         listeners = new Listeners(
                 loops,
                 datasets,

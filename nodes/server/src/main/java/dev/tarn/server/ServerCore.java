@@ -447,6 +447,8 @@ public final class ServerCore implements CallHandler {
             case ASK_MARKS -> feeds.answer(call.getAskMarks());
             case HAND_OVER -> feeds.answer(call.getHandOver());
             case DIGEST -> feeds.answer(call.getDigest());
+            case WATCH_KEYS -> feeds.answer(call.getWatchKeys());
+            case COUNT_WRITES -> feeds.answer(call.getCountWrites());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());
             case ASK_ERASURES -> ErasureAnswers.answer(replicas, call.getAskErasures());

@@ -30,6 +30,10 @@ public final class StoredWrites {
     /** The kinds that are folded into deltas. */
     public static final ImmutableSet<Kind> FOLDED = Sets.immutableEnumSet(Kind.SET, Kind.UPDATE);
 
+    /** The kinds that a write of a row becomes. */
+    public static final ImmutableSet<Kind> WRITES =
+            Sets.immutableEnumSet(Kind.PUT, Kind.DELETE, Kind.EXPIRING_PUT, Kind.SET, Kind.UPDATE);
+
     /** Pushes' ids are random, and 0 stands for a version without a push. */
     private static final long NO_PUSH = 1;
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The entries for the log offsets {@code [from, to)}, in offset order. The same bytes go over the wire and onto disk:
@@ -169,6 +170,17 @@ public final class StreamChunk {
         List<StreamEntry> entries = new ArrayList<>();
         visit((start, _) -> {
             if (kinds.contains(StreamLayout.kind(bytes(), start))) {
+                entries.add(StreamLayout.read(bytes(), start));
+            }
+        });
+        return entries;
+    }
+
+    /** Copies only the values of those whose key is wanted. */
+    public List<StreamEntry> entries(Set<Kind> kinds, Predicate<byte[]> wanted) {
+        List<StreamEntry> entries = new ArrayList<>();
+        visit((start, _) -> {
+            if (kinds.contains(StreamLayout.kind(bytes(), start)) && wanted.test(StreamLayout.key(bytes(), start))) {
                 entries.add(StreamLayout.read(bytes(), start));
             }
         });

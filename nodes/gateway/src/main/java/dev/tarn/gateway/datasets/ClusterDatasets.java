@@ -7,11 +7,10 @@ import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
-import dev.tarn.client.StreamEnds;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -31,13 +30,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-public record ClusterDatasets(
-        TarnClient client, Admin admin, StreamEnds ends, OverviewCache overviews, HeardDeletions deletions)
+public record ClusterDatasets(TarnClient client, Admin admin, OverviewCache overviews, HeardDeletions deletions)
         implements Datasets, Management {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
     public ClusterDatasets(TarnClient client) {
-        this(client, client.admin(), new StreamEnds(client), new OverviewCache(client), new HeardDeletions());
+        this(client, client.admin(), new OverviewCache(client), new HeardDeletions());
         admin.onState(deletions::note);
     }
 
@@ -67,7 +65,7 @@ public record ClusterDatasets(
 
     @Override
     public Management onBehalfOf(CallerSocket peer) {
-        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalUnlessSeen), ends, overviews, deletions);
+        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalUnlessSeen), overviews, deletions);
     }
 
     @Override
@@ -106,9 +104,9 @@ public record ClusterDatasets(
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(
+    public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        return ends.reach(dataset, keys, session);
+        return client.counter().watch(dataset, keys, session);
     }
 
     @Override

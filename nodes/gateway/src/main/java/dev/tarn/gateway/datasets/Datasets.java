@@ -3,9 +3,9 @@ package dev.tarn.gateway.datasets;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Together;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
@@ -24,15 +24,15 @@ public interface Datasets {
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options);
 
     /**
-     * Gives the position of each write, by its index.
+     * Gives the offset of each write, by its index.
      * Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. None is sent to the log
      * once the peer has gone.
      */
     CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer);
 
-    /** See {@link dev.tarn.client.StreamEnds#reach}. */
-    CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
+    /** See {@link WriteCounter#watch}. */
+    CompletableFuture<WriteCounter.Watch> watch(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
 
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);

@@ -3,8 +3,8 @@ package dev.tarn.gateway.datasets;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.redis.RedisCommand;
 import dev.tarn.proto.Dataset;
@@ -57,9 +57,9 @@ public final class DeniedDatasets implements Datasets {
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(
+    public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        return unlessDenied(dataset, () -> datasets.reachEnd(dataset, keys, session));
+        return unlessDenied(dataset, () -> datasets.watch(dataset, keys, session));
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.tarn.gateway.datasets;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
@@ -44,9 +44,9 @@ public record MeteredDatasets(Datasets datasets, LongConsumer fetched) implement
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(
+    public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        return datasets.reachEnd(dataset, keys, session);
+        return datasets.watch(dataset, keys, session);
     }
 
     @Override

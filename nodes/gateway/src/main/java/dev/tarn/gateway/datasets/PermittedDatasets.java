@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
@@ -36,9 +36,9 @@ public record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) impl
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(
+    public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.reachEnd(dataset, keys, session));
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.watch(dataset, keys, session));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.gateway.connection.BufferBudget;
 import dev.tarn.gateway.connection.CallerConnection;
 import dev.tarn.gateway.connection.CallerSocket;
@@ -78,13 +79,7 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
                 datasets,
                 () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(all)));
         reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
-        Datasets permitted = handshake.permitted(datasets);
-        writes = new RedisWrites(
-                peer,
-                permitted,
-                sessions,
-                new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()),
-                writeRoom);
+        writes = new RedisWrites(peer, handshake.permitted(datasets), sessions, this::exists, writeRoom);
     }
 
     public void start() {
@@ -229,6 +224,19 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
         return completedFuture(run)
                 .thenComposeAsync(commands -> writes.run(commands, parser), parser)
                 .thenApplyAsync(replies -> encode("write", shape.apply(replies)), channel.eventLoop());
+    }
+
+    /** For a write that has had its right checked. */
+    private CompletableFuture<Boolean> exists(RedisKey key) {
+        return room.run(
+                        0,
+                        () -> room.metered(datasets)
+                                .read(
+                                        key.dataset(),
+                                        codec -> List.of(key.encode(codec)),
+                                        null,
+                                        ReadOptions.in(sessions.get(key.dataset()))))
+                .thenApply(found -> found.values().getFirst() != null);
     }
 
     private CompletableFuture<ByteBuf> readRun(Deque<RedisCommand> commands) {

@@ -6,69 +6,68 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter.Watch;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Inputs;
 import dev.tarn.gateway.connection.ReplyRoom;
 import dev.tarn.gateway.connection.WriteEncodings;
 import dev.tarn.gateway.datasets.Datasets;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.SavedWrite;
+import dev.tarn.proto.WriteCount;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Names;
+import dev.tarn.records.Schemas;
 import dev.tarn.records.Untyped;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.ToLongBiFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 
-/** Carries out the writes of one Redis connection, in its sessions. */
+/**
+ * Carries out the writes of one Redis connection, in its sessions. Replicas watch the keys of those that reply with a count, and tell
+ * afterwards what each write found.
+ */
 record RedisWrites(
-        CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows, ReplyRoom room) {
+        CallerSocket peer,
+        Datasets datasets,
+        RedisSessions sessions,
+        Function<RedisKey, CompletableFuture<Boolean>> exists,
+        ReplyRoom room) {
     /**
      * A command that only writes.
      *
-     * @param keys of each of its writes, but for any last ones that are not counted
-     * @param counts false if it replies OK
-     * @param fields those that its count is of, or none if that is of rows
-     * @param follow applies the write of an index to the rows once it is saved, and gives its count
+     * @param counted the keys of its first writes, whose counts add up to its reply. With none it replies OK
+     * @param fields those that the replicas count
      */
     private record Change(
             String dataset,
             WriteEncodings.Encoder writes,
-            List<RedisKey> keys,
-            boolean counts,
-            Set<String> fields,
-            ToLongBiFunction<RedisRows, Integer> follow) {}
+            List<RedisKey> counted,
+            Collection<String> fields,
+            ToIntFunction<WriteCount> count) {}
 
     private record Encoded(Change change, Function<DatasetCodec, List<Write>> writes) {}
 
-    private record Saved(Change change, Map<Integer, Long> positions) {
-        Object count(RedisRows known) {
-            long count = 0;
-            Optional<TarnException> doubt = Optional.empty();
-            for (int i = 0; i < change.keys().size(); i++) {
-                RedisKey key = change.keys().get(i);
-                known.catchUp(key, requireNonNull(positions.get(i)));
-                doubt = doubt.or(() -> known.doubt(key, change.fields()));
-                count += change.follow().applyAsLong(known, i);
-            }
-            return doubt.isPresent() ? doubt.get() : count;
-        }
-    }
+    private record Saved(Change change, Map<Integer, Long> offsets) {}
 
-    /** Reads what the counts need, and then sends all at once, in order. Gives each one's reply or failure. */
+    /** Sends all at once, in order. Gives each one's reply or failure. */
     CompletableFuture<List<Object>> run(List<RedisCommand> commands, Executor parser) {
         if (commands.getFirst().verb() == RedisVerb.HDEL) {
             return completedFuture(commands.getFirst())
@@ -79,11 +78,44 @@ record RedisWrites(
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
-        return readCounted(parsed)
-                .whenComplete((_, _) -> rows.room().release())
-                .thenCompose(before -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
+        return watchCounted(parsed)
+                .thenCompose(watches -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
-                        .thenComposeAsync(encoded -> sendAll(encoded, before, parser), parser));
+                        .thenComposeAsync(encoded -> sendAll(encoded, watches, parser), parser));
+    }
+
+    /** By dataset: its watch, or why there is none. */
+    private CompletableFuture<Map<String, Object>> watchCounted(List<Object> parsed) {
+        Map<String, List<RedisKey>> counted = new LinkedHashMap<>();
+        for (Object one : parsed) {
+            if (one instanceof Change change && !change.counted().isEmpty()) {
+                counted.computeIfAbsent(change.dataset(), _ -> new ArrayList<>())
+                        .addAll(change.counted());
+            }
+        }
+        CompletableFuture<Map<String, Object>> watches = completedFuture(new HashMap<>());
+        // In turn, so that one proof of a dataset's absence serves for all.
+        for (Map.Entry<String, List<RedisKey>> keys : counted.entrySet()) {
+            watches = watches.thenCompose(all -> watch(keys.getKey(), keys.getValue())
+                    .handle((watch, failure) -> {
+                        all.put(keys.getKey(), failure == null ? watch : TarnException.from(failure));
+                        return all;
+                    }));
+        }
+        return watches;
+    }
+
+    /** A bad key is left out, and fails its own command alone. */
+    private CompletableFuture<Watch> watch(String name, List<RedisKey> keys) {
+        Function<Dataset, List<byte[]>> encoded = dataset -> {
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            return keys.stream()
+                    .map(key -> RedisReplies.attempt(() -> key.encode(codec.keys())))
+                    .filter(byte[].class::isInstance)
+                    .map(byte[].class::cast)
+                    .toList();
+        };
+        return completedFuture(name).thenCompose(_ -> datasets.watch(name, encoded, sessions.get(name)));
     }
 
     private List<Object> encode(List<Object> parsed) {
@@ -95,84 +127,83 @@ record RedisWrites(
                 .toList();
     }
 
-    private CompletableFuture<List<Object>> sendAll(List<Object> run, Map<String, Object> before, Executor parser) {
-        List<CompletableFuture<Object>> saves = run.stream()
-                .map(one -> one instanceof Encoded encoded ? send(encoded, before) : completedFuture(one))
-                .toList();
-        return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-                .thenComposeAsync(done -> readRivals(saves, before), parser)
-                .thenApplyAsync(done -> replies(saves, before), parser);
-    }
-
-    private static CompletableFuture<Void> readRivals(
-            List<CompletableFuture<Object>> saves, Map<String, Object> before) {
-        for (CompletableFuture<Object> save : saves) {
-            if (save.join() instanceof Saved(Change change, Map<Integer, Long> positions)
-                    && before.get(change.dataset()) instanceof RedisRows known) {
-                for (int i = 0; i < change.keys().size(); i++) {
-                    known.noteSaved(change.keys().get(i), requireNonNull(positions.get(i)));
-                }
-            }
-        }
-        return CompletableFuture.allOf(before.values().stream()
-                .flatMap(read -> read instanceof RedisRows known ? Stream.of(known.readRivals()) : Stream.empty())
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** By dataset: its rows, or why they couldn't be read. */
-    private CompletableFuture<Map<String, Object>> readCounted(List<Object> parsed) {
-        Map<String, Map<RedisKey, Collection<String>>> fields = new LinkedHashMap<>();
-        for (Object one : parsed) {
-            if (one instanceof Change change && change.counts()) {
-                // Each command has its own instance of a key, which equals no other.
-                change.keys()
-                        .forEach(key -> fields.computeIfAbsent(change.dataset(), _ -> new LinkedHashMap<>())
-                                .put(key, change.fields()));
-            }
-        }
-        CompletableFuture<Map<String, Object>> read = completedFuture(new HashMap<>());
-        for (Map.Entry<String, Map<RedisKey, Collection<String>>> wanted : fields.entrySet()) {
-            String dataset = wanted.getKey();
-            read = read.thenCompose(all -> completedFuture(dataset)
-                    .thenCompose(name -> rows.read(name, wanted.getValue()))
-                    .handle((found, failure) -> {
-                        all.put(dataset, failure == null ? found : TarnException.from(failure));
-                        return all;
-                    }));
-        }
-        return read;
+    private CompletableFuture<List<Object>> sendAll(List<Object> run, Map<String, Object> watches, Executor parser) {
+        return all(run.stream()
+                        .map(one -> one instanceof Encoded encoded ? send(encoded, watches) : completedFuture(one))
+                        .toList())
+                .thenComposeAsync(outcomes -> replies(outcomes, watches), parser);
     }
 
     /** Completes with a {@link Saved}, or with the failure. One that can't be counted is not sent. */
-    private CompletableFuture<Object> send(Encoded encoded, Map<String, Object> before) {
+    private CompletableFuture<Object> send(Encoded encoded, Map<String, Object> watches) {
         Change change = encoded.change();
-        return change.counts() && before.get(change.dataset()) instanceof TarnException unread
-                ? completedFuture(unread)
+        return !change.counted().isEmpty() && watches.get(change.dataset()) instanceof TarnException unwatched
+                ? completedFuture(unwatched)
                 : completedFuture(change)
                         .thenCompose(_ -> datasets.write(
                                 change.dataset(), encoded.writes(), sessions.get(change.dataset()), peer))
-                        .<Object>thenApply(positions -> new Saved(change, positions))
+                        .<Object>thenApply(offsets -> new Saved(change, offsets))
                         .exceptionally(TarnException::from);
     }
 
-    private static List<Object> replies(List<CompletableFuture<Object>> saves, Map<String, Object> before) {
-        List<Object> replies = new ArrayList<>();
-        for (CompletableFuture<Object> save : saves) {
-            if (!(save.join() instanceof Saved saved)) {
-                replies.add(save.join());
-                continue;
+    /** Ends the watches. */
+    private CompletableFuture<List<Object>> replies(List<Object> outcomes, Map<String, Object> watches) {
+        Map<String, Iterator<CompletableFuture<WriteCount>>> counts = new HashMap<>();
+        watches.forEach((name, begun) -> {
+            if (begun instanceof Watch watch) {
+                counts.put(
+                        name,
+                        watch.count(savedIn(name, watch.dataset(), outcomes)).iterator());
             }
-            Object count = before.get(saved.change().dataset()) instanceof RedisRows known
-                    ? RedisReplies.attempt(() -> saved.count(known))
-                    : Resp.OK;
-            // It is saved, so it must not fail for a schema that came after the read. Nothing was there to count then.
-            boolean misfit = count instanceof TarnException failure && failure.code() != ErrorCode.OUTCOME_UNKNOWN;
-            replies.add(
-                    !saved.change().counts()
-                            ? Resp.OK
-                            : misfit ? saved.change().fields().size() : count);
+        });
+        List<CompletableFuture<Object>> replies = new ArrayList<>();
+        for (Object outcome : outcomes) {
+            if (outcome instanceof Saved saved && !saved.change().counted().isEmpty()) {
+                replies.add(sum(
+                        saved.change(), requireNonNull(counts.get(saved.change().dataset()))));
+            } else {
+                replies.add(completedFuture(outcome instanceof Saved ? Resp.OK : outcome));
+            }
         }
-        return replies;
+        return all(replies);
+    }
+
+    private static List<SavedWrite> savedIn(String name, Dataset watched, List<Object> outcomes) {
+        DatasetCodec codec = DatasetCodec.of(watched);
+        List<SavedWrite> writes = new ArrayList<>();
+        for (Object outcome : outcomes) {
+            if (outcome instanceof Saved(Change change, Map<Integer, Long> offsets)
+                    && change.dataset().equals(name)) {
+                for (int i = 0; i < change.counted().size(); i++) {
+                    RedisKey key = change.counted().get(i);
+                    SavedWrite.Builder write = SavedWrite.newBuilder()
+                            .setOffset(requireNonNull(offsets.get(i)))
+                            .addAllFields(change.fields());
+                    // A key that only a later schema takes wasn't watched, so its count fails.
+                    if (RedisReplies.attempt(() -> key.encode(codec.keys())) instanceof byte[] encoded) {
+                        write.setKey(ByteString.copyFrom(encoded));
+                    }
+                    writes.add(write.build());
+                }
+            }
+        }
+        return writes;
+    }
+
+    /** Takes one count for each of the change's keys. */
+    private static CompletableFuture<Object> sum(Change change, Iterator<CompletableFuture<WriteCount>> counts) {
+        return all(change.counted().stream().map(_ -> counts.next()).toList())
+                .handle((each, failure) -> failure == null
+                        ? each.stream().mapToLong(change.count()::applyAsInt).sum()
+                        : TarnException.remote(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "The write is saved, but its count isn't known. "
+                                        + TarnException.from(failure).getMessage()));
+    }
+
+    private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> each) {
+        return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
     }
 
     private static Change parse(RedisCommand command) {
@@ -204,13 +235,9 @@ record RedisWrites(
                                         : codec.values().putFromJson(Json.parse(pair.getLast()))))
                         .map(counted)
                         .toList(),
-                keys,
-                false,
-                Set.of(),
-                (known, index) -> {
-                    known.put(keys.get(index), pairs.get(index).getLast());
-                    return 0;
-                });
+                List.of(),
+                List.of(),
+                _ -> 0);
     }
 
     private static Change setFields(RedisCommand command) {
@@ -224,10 +251,9 @@ record RedisWrites(
                 key.dataset(),
                 (codec, counted) -> List.of(counted.apply(
                         Write.set(key.encode(codec.keys()), codec.updates().fromJava(fields)))),
-                List.of(key),
-                command.name().equals("HSET"),
+                command.name().equals("HSET") ? List.of(key) : List.of(),
                 fields.keySet(),
-                (known, _) -> known.set(key, fields));
+                found -> fields.size() - found.getFilledFields());
     }
 
     private static Change delete(RedisCommand command) {
@@ -239,48 +265,65 @@ record RedisWrites(
                         .map(counted)
                         .toList(),
                 keys,
-                true,
-                Set.of(),
-                (known, index) -> known.delete(keys.get(index)) ? 1 : 0);
+                List.of(),
+                found -> found.getHadRow() ? 1 : 0);
     }
 
-    /**
-     * The log's order decides whether there is a row to change, and the read is only for the reply's count. A name that the
-     * schema lacks is left out only once the control state can't lack a change from before the command came.
-     */
+    /** A name that the schema lacks is left out only once the control state can't lack a change from before the command came. */
     private CompletableFuture<Object> clearFields(RedisCommand command, Executor parser) {
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
-        return rows.read(key.dataset(), Map.of(key, names))
-                .thenCompose(known -> known.mayGainAny(names)
-                        ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), Map.of(key, names)))
-                        : completedFuture(known))
-                .thenCompose(known -> {
-                    List<String> shown = known.fields(names);
-                    // A write has one schema, and none may have all the removed fields.
-                    List<List<String>> sets = Stream.concat(
-                                    Stream.of(shown),
-                                    known.removedFields(names).stream().map(List::of))
-                            .filter(fields -> !fields.isEmpty())
-                            .toList();
-                    if (sets.isEmpty()) {
-                        return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
-                    }
-                    Function<DatasetCodec, List<Write>> writes = codec -> sets.stream()
-                            .map(fields -> Write.setIfPresent(
-                                    key.encode(codec.keys()),
-                                    codec.updates().fromJava(Maps.toMap(fields, _ -> NullNode.getInstance()))))
-                            .toList();
-                    Change change = new Change(
-                            key.dataset(),
-                            (codec, _) -> writes.apply(codec),
-                            List.of(key),
-                            true,
-                            Set.copyOf(shown),
-                            (after, _) -> after.count(key, names));
-                    return sendAll(List.of(new Encoded(change, writes)), Map.of(key.dataset(), known), parser)
-                            .thenApply(List::getFirst);
-                });
+        return watch(key.dataset(), List.of(key)).thenCompose(watch -> {
+            DatasetCodec codec = DatasetCodec.of(watch.dataset());
+            boolean mayGainAny = !codec.isBytes()
+                    && names.stream()
+                            .anyMatch(name -> codec.shownFields(List.of(name)).isEmpty());
+            return (mayGainAny ? datasets.catchUp(ageMs) : completedFuture(null))
+                    .thenCompose(_ -> clearing(key, names, datasets.known(key.dataset())))
+                    .exceptionally(TarnException::from)
+                    .thenCompose(one -> sendAll(List.of(one), Map.of(key.dataset(), watch), parser))
+                    .thenApply(List::getFirst);
+        });
+    }
+
+    /** Gives an {@link Encoded}, or the reply if there is nothing to write. The log's order decides whether there is a row to change. */
+    private CompletableFuture<Object> clearing(RedisKey key, List<String> names, Dataset dataset) {
+        DatasetCodec known = DatasetCodec.of(dataset);
+        if (known.isBytes()) {
+            return exists.apply(key).thenApply(found -> found ? Resp.WRONG_TYPE : 0);
+        }
+        // A write has one schema, and none may have all the removed fields.
+        List<List<String>> sets = Stream.concat(
+                        Stream.of(known.shownFields(names)),
+                        removedFields(names, dataset).map(List::of))
+                .filter(fields -> !fields.isEmpty())
+                .toList();
+        if (sets.isEmpty()) {
+            return completedFuture(0);
+        }
+        Function<DatasetCodec, List<Write>> writes = codec -> sets.stream()
+                .map(fields -> Write.setIfPresent(
+                        key.encode(codec.keys()),
+                        codec.updates().fromJava(Maps.toMap(fields, _ -> NullNode.getInstance()))))
+                .toList();
+        return completedFuture(new Encoded(
+                new Change(
+                        key.dataset(),
+                        (codec, _) -> writes.apply(codec),
+                        List.of(key),
+                        names,
+                        WriteCount::getFilledFields),
+                writes));
+    }
+
+    /** Those of the names that only earlier schemas have as fields. Writes of them are still kept. */
+    private static Stream<String> removedFields(List<String> names, Dataset dataset) {
+        Schemas schemas = DatasetCodec.of(dataset).schemas();
+        return names.stream()
+                .filter(name -> schemas.currentId() > 0 && Names.find(schemas.newestRow(), name) == null)
+                .flatMap(name -> schemas.newestField(name).stream())
+                .map(Schema.Field::name)
+                .distinct();
     }
 }

@@ -59,8 +59,8 @@ public final class DeltaBuilder {
         return head.getOffset();
     }
 
-    /** False, with nothing changed, if the write is older than the row, or needs one and finds none. */
-    public boolean apply(StoredWrite stored) {
+    /** Nothing is changed if the write is older than the row, or needs one and finds none. */
+    public Effect apply(StoredWrite stored) {
         Delta write = stored.getDelta();
         if (stored.hasRestoredBy()) {
             Delta.Builder merged = head.toBuilder()
@@ -68,7 +68,7 @@ public final class DeltaBuilder {
             addSchemaIds(merged, write.getSchemaIdsList());
             head = merged.setOffset(write.getOffset()).build();
             write.getChangesList().forEach(this::apply);
-            return true;
+            return Effect.APPLIED;
         }
         boolean expired = head.hasExpiresAtMs() && Deltas.hasExpired(head, StoredWrites.clock(stored));
         Delta row = expired ? Deltas.expired(head) : head;
@@ -76,18 +76,18 @@ public final class DeltaBuilder {
                 ? OptionalLong.of(row.getOrder())
                 : row.getHidesBase() ? OptionalLong.empty() : pushedOrder.get();
         if (write.hasOrder() && write.getOrder() < order.orElse(Long.MIN_VALUE)) {
-            return false;
+            return Effect.LATE;
         }
         if (stored.hasDeletesUpTo() && stored.getDeletesUpTo() < order.orElse(Long.MIN_VALUE)) {
-            return false;
+            return Effect.LATE;
         }
         boolean ties = write.hasOrder() && order.equals(OptionalLong.of(write.getOrder()));
         if (ties && write.hasRow() && losesTie.test(stored, row)) {
-            return false;
+            return Effect.LATE;
         }
         boolean streamed = row.hasRow() || (!expired && !changes.isEmpty());
         if (stored.getIfPresent() && !streamed && (row.getHidesBase() || !pushed.getAsBoolean())) {
-            return false;
+            return Effect.NO_ROW;
         }
         if (expired || write.getHidesBase()) {
             changes.clear();
@@ -110,7 +110,7 @@ public final class DeltaBuilder {
         }
         head = next.build();
         write.getChangesList().forEach(this::apply);
-        return true;
+        return Effect.APPLIED;
     }
 
     private static void addSchemaIds(Delta.Builder delta, Collection<Integer> ids) {

@@ -1,18 +1,13 @@
 package dev.tarn.server.delta;
 
-import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
-import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.RowReader;
@@ -48,33 +43,23 @@ public final class DeltaDraft {
     private static final int PIECE_BYTES = 32 << 20;
 
     private final Layers layers;
-    private final Rules rules;
+    private final DatasetCodec codec;
+    private final int inlineBytes;
+    private final LayerRules rules;
     private final RowReader reader;
-    private final DiscardedIds discarded;
     /** By rising offset. */
     private final Map<ByteString, DeltaBuilder> changed = new LinkedHashMap<>();
 
     private long bytes;
     private long completeAt;
 
-    /**
-     * What folding needs to know of the dataset.
-     *
-     * @param inlineBytes a larger part lies apart from its delta
-     */
-    public record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {
-        public static Rules of(Dataset dataset, int inlineBytes) {
-            DatasetCodec codec = DatasetCodec.of(dataset);
-            String orderBy = dataset.getSpec().getOrderBy();
-            return new Rules(codec, orderBy.isEmpty() ? null : codec.orderColumn(orderBy), inlineBytes);
-        }
-    }
-
-    public DeltaDraft(Layers layers, Rules rules, DiscardedIds discarded) {
-        this.discarded = discarded;
+    /** @param inlineBytes a larger part lies apart from its delta */
+    public DeltaDraft(Layers layers, DatasetCodec codec, int inlineBytes, DiscardedIds discarded) {
         this.layers = layers;
-        this.rules = rules;
-        reader = new RowReader(layers, rules.codec(), ColdPagePolicy.MAP);
+        this.codec = codec;
+        this.inlineBytes = inlineBytes;
+        rules = new LayerRules(layers.beneath(), codec, discarded);
+        reader = new RowReader(layers, codec, ColdPagePolicy.MAP);
     }
 
     boolean isEmpty() {
@@ -99,39 +84,22 @@ public final class DeltaDraft {
         if (layers.beneath().patch() && !reader.isNamed(entry.key())) {
             return;
         }
-        StoredWrite write = forThisVersion(StoredWrites.write(entry));
-        if (write.hasRepeat()) {
-            if (!discarded.counts(entry, write.getRepeat())) {
-                return;
-            }
-            write = write.toBuilder().clearRestoredBy().build();
-        }
-        if (!write.getLabel().isEmpty()
-                && !write.getLabel().equals(layers.beneath().label())) {
-            return;
-        }
-        if (write.hasEventMs()
-                && write.getEventMs()
-                        < Math.max(
-                                layers.beneath().eventsFromMs(),
-                                layers.beneath().notedBeforeMs())
-                && write.getEventMs() < reader.eventsFromMs(entry.key())) {
-            return;
-        }
-        if (write.hasRestoredBy() && write.getRestoredBy() != layers.beneath().pushId()) {
+        StoredWrite write = rules.read(entry);
+        StoredKey stored = new StoredKey(reader, entry.key());
+        if (rules.screen(entry, write, stored) != Effect.APPLIED) {
             return;
         }
         ByteString key = ByteString.copyFrom(entry.key());
         long lastPut = layers.stream().offsetOf(entry.key());
         DeltaBuilder delta = changed.get(key);
         if (lastPut < entry.offset() && (delta == null || delta.offset() < lastPut)) {
-            delta = builder(key, before(entry.key()));
+            delta = rules.builder(before(entry.key()), stored);
         }
         // The stream store may be ahead of this write.
         long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());
         if (delta == null || latest > entry.offset()) {
             completeAt = Math.max(completeAt, latest + 1);
-        } else if (delta.apply(write)) {
+        } else if (delta.apply(write) == Effect.APPLIED) {
             changed.remove(key);
             changed.put(key, delta);
             bytes += entry.value().length;
@@ -141,7 +109,7 @@ public final class DeltaDraft {
     /** Takes a put or a delete that the stream store doesn't hold. */
     public void replace(StreamEntry entry) {
         ByteString key = ByteString.copyFrom(entry.key());
-        changed.put(key, builder(key, StoredWrites.delta(entry)));
+        changed.put(key, rules.builder(StoredWrites.delta(entry), new StoredKey(reader, entry.key())));
     }
 
     /** In place of {@link #writeTo}: each key's delta, with its new parts inline. */
@@ -157,47 +125,25 @@ public final class DeltaDraft {
         return entries;
     }
 
-    private DeltaBuilder builder(ByteString key, Delta start) {
-        return new DeltaBuilder(
-                start,
-                () -> reader.isPushed(key.toByteArray()),
-                Suppliers.memoize(() -> pushedOrder(key.toByteArray())),
-                (put, before) -> losesTie(key.toByteArray(), put, before));
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private StoredWrite forThisVersion(StoredWrite write) {
-        Delta delta = withLastingNames(write.getDelta());
-        if (delta.hasExpiresAtMs() && delta.getOffset() < layers.beneath().copiedBelow()) {
-            delta = delta.toBuilder().setBaseExpires(true).build();
+    private record StoredKey(RowReader reader, byte[] key) implements LayerRules.Key {
+        @Override
+        public boolean isPushed() {
+            return reader.isPushed(key);
         }
-        return delta == write.getDelta()
-                ? write
-                : write.toBuilder().setDelta(delta).build();
-    }
 
-    /** The upgrade from format 1 has no schemas, and files a set under the name that it was written with. */
-    private Delta withLastingNames(Delta delta) {
-        Delta.Builder renamed = null;
-        for (int i = 0; i < delta.getChangesCount(); i++) {
-            FieldValue set = delta.getChanges(i).getSet();
-            if (set.getSchemaId() > 1 && isKnown(set.getSchemaId())) {
-                String column = column(set);
-                if (!column.equals(delta.getChanges(i).getColumn())) {
-                    renamed = renamed == null ? delta.toBuilder() : renamed;
-                    renamed.getChangesBuilder(i).setColumn(column);
-                }
-            }
+        @Override
+        public byte @Nullable [] pushedRow() {
+            return reader.pushedRow(key);
         }
-        return renamed == null ? delta : renamed.build();
-    }
 
-    private String column(FieldValue set) {
-        try {
-            return rules.codec().updates().column(set.getSchemaId(), set.getName());
-        } catch (TarnException _) {
-            // A schema of format 1 that no longer parses fails reads of this key, and must not stop the others.
-            return set.getName();
+        @Override
+        public long eventsFromMs() {
+            return reader.eventsFromMs(key);
+        }
+
+        @Override
+        public ByteString load(Part part) {
+            return reader.load(key, part);
         }
     }
 
@@ -207,16 +153,15 @@ public final class DeltaDraft {
             return Delta.newBuilder().setOffset(-1).build();
         }
         Delta found = reader.delta(entry);
-        Delta.Builder delta = (entry.offset() < 0 ? withLastingNames(found) : found).toBuilder();
+        Delta.Builder delta = (entry.offset() < 0 ? rules.withLastingNames(found) : found).toBuilder();
         if (entry.kind() != Kind.DELTA && delta.hasRow()) {
-            if (rules.order() != null) {
-                orderOf(unpacked(delta.getRow())).ifPresent(delta::setOrder);
+            if (codec.isOrdered()) {
+                rules.orderOf(LayerRules.unpacked(delta.getRow())).ifPresent(delta::setOrder);
             }
             // An ordered or labelled put is among the deltas, where this one will take its place.
             boolean stays = entry.offset() < 0
-                    || (rules.order() == null
-                            && entry.offset() == layers.stream().offsetOf(key));
-            if (stays && delta.getRow().getSize() > rules.inlineBytes()) {
+                    || (!codec.isOrdered() && entry.offset() == layers.stream().offsetOf(key));
+            if (stays && delta.getRow().getSize() > inlineBytes) {
                 delta.getRowBuilder().setPut(true).setOffset(entry.offset());
             }
         }
@@ -229,34 +174,6 @@ public final class DeltaDraft {
                         .filter(size -> size < JOINED_BYTES)
                         .sum();
         return before;
-    }
-
-    private OptionalLong pushedOrder(byte[] key) {
-        byte[] pushed = rules.order() == null ? null : reader.pushedRow(key);
-        return pushed == null ? OptionalLong.empty() : orderOf(ByteBuffer.wrap(pushed));
-    }
-
-    private boolean losesTie(byte[] key, StoredWrite put, Delta before) {
-        OrderColumn order = rules.order();
-        ByteBuffer row = unpacked(put.getDelta().getRow());
-        int schemaId = Math.max(put.getTiesSchemaId(), ValueCodec.schemaId(row));
-        if (order == null || !order.breaksTies(FieldChanges.known(schemaId, rules.codec()))) {
-            return false;
-        }
-        byte[] other = before.hasRow()
-                ? PackedValues.unpack(reader.load(key, before.getRow()).toByteArray())
-                : before.getHidesBase() ? null : reader.pushedRow(key);
-        return other != null && order.losesTie(schemaId, row, known(ByteBuffer.wrap(other)));
-    }
-
-    private ByteBuffer known(ByteBuffer row) {
-        FieldChanges.known(ValueCodec.schemaId(row), rules.codec());
-        return row;
-    }
-
-    private OptionalLong orderOf(ByteBuffer row) {
-        OrderColumn order = rules.order();
-        return order == null ? OptionalLong.empty() : order.ofValue(known(row));
     }
 
     void writeTo(StreamChunkBuilder chunk) {
@@ -293,18 +210,11 @@ public final class DeltaDraft {
             return false;
         }
         if (!delta.hasOrder()) {
-            return rules.order() == null && !layers.beneath().label().isEmpty();
+            return !codec.isOrdered() && !layers.beneath().label().isEmpty();
         }
-        ByteBuffer row = unpacked(delta.getRow());
-        return isKnown(ValueCodec.schemaId(row)) && orderOf(row).equals(OptionalLong.of(delta.getOrder()));
-    }
-
-    private static ByteBuffer unpacked(Part row) {
-        return ByteBuffer.wrap(PackedValues.unpack(row.getInline().toByteArray()));
-    }
-
-    private boolean isKnown(int schemaId) {
-        return schemaId <= rules.codec().schemas().newestId();
+        ByteBuffer row = LayerRules.unpacked(delta.getRow());
+        return ValueCodec.schemaId(row) <= codec.schemas().newestId()
+                && rules.orderOf(row).equals(OptionalLong.of(delta.getOrder()));
     }
 
     /** It takes no number of the delta before, which readers find until this one is indexed. */
@@ -325,7 +235,7 @@ public final class DeltaDraft {
                     .setOffset(delta.getOffset())
                     .build();
         };
-        InlineRoom room = new InlineRoom(rules.inlineBytes());
+        InlineRoom room = new InlineRoom(inlineBytes);
         Delta whole = Deltas.mapParts(delta, part -> !part.hasInline() || room.take(part) ? part : apart.apply(part));
         return whole.getSerializedSize() > PIECE_BYTES ? Deltas.inPieces(whole, PIECE_BYTES, apart) : whole;
     }
@@ -347,7 +257,7 @@ public final class DeltaDraft {
                         last,
                         change.getKeep(),
                         part -> reader.load(key.toByteArray(), part),
-                        rules.codec());
+                        codec);
             }
             joined.add(last);
         }
@@ -357,6 +267,6 @@ public final class DeltaDraft {
     private boolean shouldJoin(FieldValue earlier, FieldValue later, boolean crowded) {
         int size = earlier.getValue().getSize() + later.getValue().getSize();
         boolean alike = earlier.getValue().getSize() <= 2 * later.getValue().getSize();
-        return size <= rules.inlineBytes() || ((alike || crowded) && size <= JOINED_BYTES);
+        return size <= inlineBytes || ((alike || crowded) && size <= JOINED_BYTES);
     }
 }

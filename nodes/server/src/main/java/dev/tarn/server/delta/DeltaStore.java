@@ -3,6 +3,7 @@ package dev.tarn.server.delta;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
@@ -110,7 +111,7 @@ public final class DeltaStore implements AutoCloseable {
                     draft = null;
                 }
                 draft = draft == null
-                        ? new DeltaDraft(layers, DeltaDraft.Rules.of(dataset, inlineBytes(sizes)), discarded)
+                        ? new DeltaDraft(layers, DatasetCodec.of(dataset), inlineBytes(sizes), discarded)
                         : draft;
                 draft.add(entry);
             }

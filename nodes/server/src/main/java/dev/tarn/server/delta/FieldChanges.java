@@ -13,8 +13,10 @@ import dev.tarn.proto.OffsetUpdates;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.RowEditor;
+import dev.tarn.records.UpdateCodec;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.store.stream.StoredWrites;
 import java.nio.ByteBuffer;
@@ -99,6 +101,34 @@ public final class FieldChanges {
                     FieldChange.newBuilder().setSet(last.toBuilder().clearRuns().setValue(smallest)));
         }
         return some.build();
+    }
+
+    /** A small delta with all its parts inline, which leaves the same fields null and has the same order. */
+    static Delta hollow(Delta delta, Function<Part, ByteString> load, DatasetCodec codec) {
+        Delta.Builder small = delta.toBuilder();
+        if (delta.hasRow()) {
+            byte[] row = hollow(PackedValues.unpack(load.apply(delta.getRow()).toByteArray()), codec);
+            small.setRow(StoredWrites.inline(unsafeWrap(PackedValues.escape(row))));
+        }
+        for (FieldChange.Builder change : small.getChangesBuilderList()) {
+            boolean appends = change.getItemsCount() > 0;
+            if (appends || change.hasSet()) {
+                FieldValue last = appends ? change.getItemsList().getLast() : change.getSet();
+                ByteString value = appends || last.getValue().getSize() > UpdateCodec.SMALL_FIELD_BYTES
+                        ? unsafeWrap(codec.updates().standIn(known(last.getSchemaId(), codec), last.getName()))
+                        // A slice would keep the whole entry in memory.
+                        : unsafeWrap(load.apply(last.getValue()).toByteArray());
+                change.clearItems().setSet(last.toBuilder().clearRuns().setValue(StoredWrites.inline(value)));
+            }
+        }
+        return small.build();
+    }
+
+    static byte[] hollow(byte[] row, DatasetCodec codec) {
+        if (!codec.isBytes() && !codec.updates().isUnfinished(row, 0, row.length)) {
+            known(ValueCodec.schemaId(ByteBuffer.wrap(row)), codec);
+        }
+        return codec.updates().hollow(row);
     }
 
     /** Returns the id, if this server knows that schema. */

@@ -4,20 +4,24 @@ import dev.tarn.proto.AskMarks;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.CheckpointPart;
+import dev.tarn.proto.CountWrites;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.HandOver;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PollStreams;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.StreamReply;
+import dev.tarn.proto.WatchKeys;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.HostedBase;
+import dev.tarn.server.count.Watches;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.ReplicaState;
@@ -49,6 +53,7 @@ public final class ReplicationServer {
     private final Budget outbound;
     private final EmbeddedBudgets embedded;
     private final RowScans scans;
+    private final Watches watches;
 
     public ReplicationServer(Resources resources, Replicas replicas, Budget outbound, EmbeddedBudgets embedded) {
         this.resources = resources;
@@ -56,6 +61,7 @@ public final class ReplicationServer {
         this.outbound = outbound;
         this.embedded = embedded;
         scans = new RowScans(resources, outbound);
+        watches = new Watches(resources);
     }
 
     public CompletableFuture<Reply> answer(PollStreams poll, long arrivedMs) {
@@ -215,6 +221,17 @@ public final class ReplicationServer {
                     coding.dictionary().ifPresent(reply::setDictionary);
                     return Reply.newBuilder().setBaseCoding(reply).build();
                 });
+    }
+
+    public CompletableFuture<Reply> answer(WatchKeys watch) {
+        return watches.begin(require(watch.getDatasetId(), watch.getPartition()), watch)
+                .thenApply(_ ->
+                        Reply.newBuilder().setDone(Nothing.getDefaultInstance()).build());
+    }
+
+    public CompletableFuture<Reply> answer(CountWrites count) {
+        return watches.count(count)
+                .thenApply(counts -> Reply.newBuilder().setWriteCounts(counts).build());
     }
 
     public CompletableFuture<Reply> answer(Digest digest) {

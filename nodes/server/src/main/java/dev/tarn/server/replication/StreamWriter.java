@@ -19,6 +19,7 @@ import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.server.count.WatchedKeys;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.WriteEncoder;
 import dev.tarn.server.layer.CheckpointRows;
@@ -64,11 +65,13 @@ public final class StreamWriter {
     private final int chunkBytes;
     private final RecentIds ids;
     private final MarkKeeper marks;
+    private final WatchedKeys watched;
     private volatile boolean metSilentWriter;
     private final List<DeltaStore> deltas = new ArrayList<>();
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
     private volatile KeyShare kept = KeyShare.ALL;
+    private @Nullable ByteString onlyKey;
     /** Stored, but its fold has failed, as on a full disk. Nothing else is taken until it has been shown. */
     private @Nullable StreamChunk unshown;
 
@@ -99,6 +102,11 @@ public final class StreamWriter {
         this.chunkBytes = chunkBytes;
         ids = new RecentIds(store);
         marks = new MarkKeeper(store);
+        watched = new WatchedKeys(store.state().position());
+    }
+
+    public WatchedKeys watched() {
+        return watched;
     }
 
     /** Whether it has met a put or set of which the control state has yet to learn. */
@@ -123,6 +131,15 @@ public final class StreamWriter {
     /** From now on it passes over the log's writes of other keys. */
     public void keepOnly(KeyShare share) {
         kept = share;
+    }
+
+    /** For a {@link ScratchReplica}. */
+    synchronized void keepOnly(ByteString key) {
+        onlyKey = key;
+    }
+
+    private boolean keeps(ByteString key) {
+        return onlyKey != null ? onlyKey.equals(key) : kept.isAll() || kept.has(key.toByteArray());
     }
 
     public boolean keeps(KeyShare share) {
@@ -310,6 +327,7 @@ public final class StreamWriter {
         StreamChunk chunk = unshown;
         if (chunk != null) {
             deltas.forEach(derived -> derived.fold(chunk, dataset.get()));
+            watched.add(chunk);
             store.show();
             unshown = null;
         }
@@ -373,7 +391,7 @@ public final class StreamWriter {
                         .getPrintsList()
                         .forEach(print -> erased.erase(print, logged.offset(), dataset.get()));
             } else if (isWrite
-                    && (kept.isAll() || kept.has(record.getKey().toByteArray()))
+                    && keeps(record.getKey())
                     && !isErased
                     && AppendWindows.admit(record, logged.appendTimeMs())) {
                 Repeat repeat = record.getIdBytes().isEmpty() ? null : addId(record, logged);
@@ -389,8 +407,7 @@ public final class StreamWriter {
 
         private void carry(List<CarriedId> all, long offset) {
             List<CarriedId> own = all.stream()
-                    .filter(id -> !erased.keepsOut(id.getKey(), offset)
-                            && kept.has(id.getKey().toByteArray()))
+                    .filter(id -> !erased.keepsOut(id.getKey(), offset) && keeps(id.getKey()))
                     .toList();
             StoredId.addCarried(chunk, own, offset, clock.latestMs());
         }

@@ -2,16 +2,15 @@ package dev.tarn.server.rows;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.KeyReplay;
 import dev.tarn.store.erasure.StreamErasures;
 import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
-import dev.tarn.store.stream.StoredWrites;
 import dev.tarn.store.stream.StreamEntry;
 
 /** Looks a key up in each layer of a version, for `tarn explain`. It may wait for the disk. */
@@ -56,9 +55,7 @@ public final class KeyOrigins {
         }
         StreamEntry checkpointed = below.findOrCarried(key);
         if (checkpointed != null) {
-            Delta.Builder delta = reader.delta(checkpointed).toBuilder().clearChanges();
-            origin.setCheckpointed(
-                    delta.hasRow() ? delta.setRow(StoredWrites.inline(below.load(key, delta.getRow()))) : delta);
+            origin.setCheckpointed(KeyReplay.hollowDelta(below, checkpointed, key, codec));
         }
         return page.build();
     }

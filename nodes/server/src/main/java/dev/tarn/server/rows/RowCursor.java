@@ -107,7 +107,7 @@ public final class RowCursor implements AutoCloseable {
     /** Before the first row: has it show the writes of a chunk that would continue the snapshot, and is stored nowhere. */
     public void continueWith(StreamChunk chunk, Dataset dataset) {
         try (DiscardedIds discarded = snapshot.discardedIds()) {
-            DeltaDraft draft = new DeltaDraft(snapshot, DeltaDraft.Rules.of(dataset, Integer.MAX_VALUE), discarded);
+            DeltaDraft draft = new DeltaDraft(snapshot, DatasetCodec.of(dataset), Integer.MAX_VALUE, discarded);
             for (StreamEntry entry : chunk.entries()) {
                 if (StoredWrites.FOLDED.contains(entry.kind())) {
                     draft.add(entry);

@@ -6,34 +6,35 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
-import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyOrigin;
-import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.protocol.MarkTable;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.rules.Patches;
 import dev.tarn.push.write.StreamScan;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
-import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.server.delta.Effect;
+import dev.tarn.server.replication.ScratchReplica;
+import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.status.DatasetRows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,7 +42,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Where a key's value came from: a replica gives the value and the pushed row, and the log the writes in between. */
+/** Where a key's value came from: a replica gives the value and the pushed row, and a {@link ScratchReplica} judges the log's writes. */
 public final class Explanation {
     private static final long MANY_RECORDS = 1_000_000;
 
@@ -79,69 +80,66 @@ public final class Explanation {
                     .set("key", DatasetCodec.of(dataset).keys().toJson(key));
         }
         // The replica may have applied a write under a schema that was added meanwhile.
-        DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
-        Explanation explanation =
-                new Explanation(dataset, codec, page.getOrigin().getPatchId());
-        KeyHistory history = explanation.replay(client, partition, ByteString.copyFrom(key), page, listed, progress);
-        return explanation.describe(key, partition, page, history);
+        Dataset latest = await(client.admin().describe(name));
+        Explanation explanation = new Explanation(
+                dataset, DatasetCodec.of(latest), page.getOrigin().getPatchId());
+        int inStream = Partitions.inStream(dataset, partition);
+        long from = explanation.neededFrom(inStream);
+        noteOfLongRead(dataset, inStream, from, page.getPosition()).ifPresent(progress);
+        Marks note = await(MarkRecords.readNote(client.log(), dataset, inStream).orTimeout(1, TimeUnit.MINUTES));
+        Dataset asRead = latest.toBuilder()
+                .setTrim(inStream, from)
+                .clearMarkNotes()
+                .addAllMarkNotes(dataset.getMarkNotesList())
+                .build();
+        KeyHistory history = new KeyHistory(listed);
+        try (ScratchReplica replica = new ScratchReplica(
+                Files.createTempDirectory("tarn-explain"),
+                asRead,
+                inStream,
+                note,
+                ByteString.copyFrom(key),
+                explanation.layer(partition, page.getOrigin()),
+                page.getOrigin())) {
+            StreamScan.read(client, dataset, inStream, from, page.getPosition(), (write, logged) -> {
+                replica.add(write, logged).ifPresent(history::add);
+                return true;
+            });
+            if (replica.hasExpired()) {
+                history.endApplied(Effect.EXPIRED);
+            }
+            return explanation.describe(key, partition, page, history, replica.hidesPush());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private KeyHistory replay(
-            TarnClient client, int ofRows, ByteString key, RowPage page, int listed, Consumer<String> progress) {
-        int partition = Partitions.inStream(dataset, ofRows);
-        long cut = Partitions.at(base.getRowCutsCount() > 0 ? base.getRowCutsList() : version.getCutList(), ofRows);
-        boolean hasFeeds = dataset.getFeedsCount() > 0;
-        long from =
-                hasFeeds ? dataset.getTrim(partition) : base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut;
-        MarkTable marks = new MarkTable()
-                .add(await(
-                        MarkRecords.readNote(client.log(), dataset, partition).orTimeout(1, TimeUnit.MINUTES)));
-        RangeSet<Long> discarded = Discards.forgotten(owner, ofRows);
-        RangeSet<Long> origins =
-                owner.getPatch() ? Origins.of(dataset, version, owner, ofRows) : Origins.of(base, ofRows);
-        KeyHistory history = new KeyHistory(
-                new KeyHistory.Rules(
-                        codec,
-                        dataset.getSpec().getOrderBy(),
-                        dataset.getSpec().getTtlMs(),
-                        cut,
-                        page.getOrigin().hasEventsFromMs()
-                                ? page.getOrigin().getEventsFromMs()
-                                : owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
-                        version.getLabel(),
-                        discarded),
-                page.getOrigin(),
-                listed);
-        noteOfLongRead(dataset, partition, from, page.getPosition()).ifPresent(progress);
-        StreamScan.read(client, dataset, partition, from, page.getPosition(), (write, logged) -> {
-            if (logged.offset() >= cut) {
-                history.pass(write, logged);
-            }
-            history.ageIds(write, logged);
-            boolean passedOver = false;
-            for (Mark mark : write.getMarksList()) {
-                passedOver = Generations.outdates(dataset, mark, logged.offset())
-                        || !marks.admit(mark)
-                        || marks.lostCopies(mark).stream().anyMatch(origins::contains);
-            }
-            if (write.getLostMarksCount() > 0) {
-                marks.add(
-                        Marks.newBuilder().addAllLost(write.getLostMarksList()).build());
-            }
-            for (CarriedId carried : write.getCarriedIdsList()) {
-                if (carried.getKey().equals(key)
-                        && origins.contains(carried.getOrigin())
-                        && !discarded.contains(carried.getOrigin())) {
-                    history.carry(carried.getId(), logged.offset(), logged.appendTimeMs());
-                }
-            }
-            boolean ofOtherPush = write.hasRestored() && write.getRestored().getPushId() != owner.getId();
-            if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {
-                history.add(write, logged.offset(), logged.appendTimeMs(), passedOver);
-            }
-            return true;
-        });
-        return history;
+    /** Earlier records tell which writes are repeats: by their ids for a while, and by their feeds' marks for good. */
+    private long neededFrom(int partition) {
+        long trim = dataset.getTrim(partition);
+        boolean hasMarks = dataset.getFeedsCount() > 0 || FeedRules.noteOffset(dataset, partition) != 0;
+        return hasMarks ? trim : base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut(partition);
+    }
+
+    private long cut(int partition) {
+        return Partitions.at(base.getRowCutsCount() > 0 ? base.getRowCutsList() : version.getCutList(), partition);
+    }
+
+    /** The layer that owns the key, without its files. */
+    private Beneath layer(int partition, KeyOrigin origin) {
+        return new Beneath(
+                null,
+                null,
+                cut(partition),
+                origin.getEventsFromMs(),
+                0,
+                owner.getId(),
+                -1,
+                owner.getPatch(),
+                version.getLabel(),
+                Discards.forgotten(owner, partition),
+                Long.MIN_VALUE,
+                owner.getPatch() ? Origins.of(dataset, version, owner, partition) : Origins.of(base, partition));
     }
 
     static Optional<String> noteOfLongRead(Dataset dataset, int partition, long from, long to) {
@@ -151,17 +149,7 @@ public final class Explanation {
                 : Optional.of("Reading %,d records of partition %d from the log".formatted(records, partition));
     }
 
-    /** Replicas skip any other. */
-    private boolean isSound(StreamRecord write) {
-        try {
-            StreamRecords.validate(write, codec, Origin.SAVED);
-            return true;
-        } catch (TarnException malformed) {
-            return false;
-        }
-    }
-
-    private ObjectNode describe(byte[] key, int partition, RowPage page, KeyHistory history) {
+    private ObjectNode describe(byte[] key, int partition, RowPage page, KeyHistory history, boolean hidesPush) {
         KeyOrigin origin = page.getOrigin();
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         json.set("key", codec.keys().toJson(key));
@@ -180,7 +168,7 @@ public final class Explanation {
                     .put("version", push.getVersion())
                     .put("patch", push.getPatch())
                     .put("as_of", time(push.getAsOfMs()))
-                    .put("replaced", origin.hasPushedRow() && history.hidesPush())
+                    .put("replaced", origin.hasPushedRow() && hidesPush)
                     .set("row", origin.hasPushedRow() ? row(origin.getPushedRow()) : null);
         }
         if (base.hasOver() || base.getRestoredDeltas() != 0) {
@@ -196,9 +184,9 @@ public final class Explanation {
     }
 
     private void describe(KeyHistory.Entry entry, ObjectNode json) {
-        StreamRecord write = entry.write;
-        json.put("saved", time(entry.savedMs))
-                .put("offset", entry.offset)
+        StreamRecord write = entry.judged.write();
+        json.put("saved", time(entry.judged.savedMs()))
+                .put("offset", entry.judged.offset())
                 .put("kind", word(write.getChangeCase()))
                 .put("effect", word(entry.effect))
                 .put("id", write.getId().isEmpty() ? null : write.getId())
