@@ -19,6 +19,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.ValueCodec;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
@@ -104,7 +105,7 @@ class LargeRequestsTest {
                 .write(
                         "d",
                         Json.parse("{\"writes\":[" + writes + "]}"),
-                        new CallerSocket(null) {
+                        new CallerSocket(new NioSocketChannel()) {
                             @Override
                             public Optional<TarnException> refusalIfGone() {
                                 return Optional.empty();

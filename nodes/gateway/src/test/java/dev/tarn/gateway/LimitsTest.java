@@ -113,17 +113,17 @@ class LimitsTest {
     @Test
     void aRequestWhoseCallerHasResetItsConnectionCountsUntilItEnds() throws IOException {
         try (TestGateway gateway = new TestGateway()) {
-            gateway.datasets.answering = new CompletableFuture<>();
-            try (Socket impatient =
-                    send(gateway.redisPort, command("HSET", "members:1", "name", "v".repeat(200_000)))) {
+            gateway.datasets.counting = new CompletableFuture<>();
+            try (Socket impatient = send(
+                    gateway.redisPort, command("HSET", "members:1", "connections", "1", "name", "v".repeat(200_000)))) {
                 impatient.setSoLinger(true, 0);
-                await().until(() -> !gateway.datasets.batchSizes.isEmpty());
+                await().until(() -> gateway.datasets.counting.getNumberOfDependents() > 0);
             }
             GatewayResources resources = gateway.listeners.resources;
             await().until(() -> resources.connections.count() == 0);
             assertThat(resources.requests.heldBytes()).isGreaterThan(200_000);
 
-            gateway.datasets.answering.complete(null);
+            gateway.datasets.counting.complete(null);
             await().until(() -> resources.requests.heldBytes() == 0);
         }
     }
