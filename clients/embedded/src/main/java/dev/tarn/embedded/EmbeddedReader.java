@@ -38,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A dataset, or some of its partitions, held in this process as one more follower of the servers' feed. Its handles are
+ * A dataset, or some of its partitions, held in this process as one more follower of the servers. Its handles are
  * the client's own, with the same promises and sessions. A read that it can't answer goes to the servers, as do writes.
  * It is thread-safe. Close it before its client.
  */

@@ -276,7 +276,7 @@ final class Follower {
         held.stream()
                 .filter(replica -> !replica.getTrouble().isEmpty())
                 .forEach(replica -> troubles.add("Partition " + replica.getPartition() + ": " + replica.getTrouble()));
-        watchers.forEach(feed -> feed.trouble().ifPresent(troubles::add));
+        watchers.forEach(watcher -> watcher.trouble().ifPresent(troubles::add));
         health = new Health(
                 held.stream().mapToLong(ReplicaReport::getDiskBytes).sum(),
                 held.stream().anyMatch(replica -> replica.getHalted() || replica.getOutOfRoom()),

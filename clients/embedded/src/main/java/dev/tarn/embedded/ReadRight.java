@@ -10,7 +10,7 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tells from the servers' answers to the feed whether the reader may still read. Silence changes nothing. Thread-safe. */
+/** Tells from the servers' answers to its polls whether the reader may still read. Silence changes nothing. Thread-safe. */
 final class ReadRight implements Transport {
     private final Transport servers;
     private volatile @Nullable TarnException denial;

@@ -73,7 +73,7 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
         return asOfMs;
     }
 
-    /** When a server last held back any partition's feed. */
+    /** When a server last held back any partition's stream. */
     long rationedMs() {
         long latestMs = Freshness.NEVER;
         for (int partition : partitions) {

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * give fresher answers. In an outage of the log, or when they are out of reach or overloaded, they get one read a second.
  *
  * <p>What befalls a whole fleet at once would bring the servers all its reads. So a new version that is still loading is no
- * reason, and a feed that the servers ration is one only when Fresh is about to break. Any thread may call.
+ * reason, and a stream that the servers ration is one only when Fresh is about to break. Any thread may call.
  */
 final class StaleCopy {
     /** Half of what Fresh allows. */
@@ -34,7 +34,7 @@ final class StaleCopy {
     /** Trusted at first, as after a pause, when the servers are likely to be well ahead. */
     private volatile boolean serversFresher = true;
 
-    /** @param rationedMs when a server last held back the feed */
+    /** @param rationedMs when a server last held back the stream */
     Advice advice(LongSupplier freshAsOfMs, LongSupplier rationedMs, long nowMs) {
         if (nowMs <= freshUntilMs) {
             return Advice.READ_HERE;

@@ -65,7 +65,8 @@ final class StreamAudit {
         }
         StreamChunk chunk = StreamChunk.parse(encoded);
         long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
-        scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);
+        scheduler.check(
+                encoded.size() <= limit, () -> "A stream chunk has " + encoded.size() + " bytes, over " + limit);
         if (scheduler.datasetsWithLosses.contains(fetch.getDatasetId())) {
             // Its positions no longer count its records.
             return;

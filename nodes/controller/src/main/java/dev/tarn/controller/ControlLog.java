@@ -54,7 +54,7 @@ final class ControlLog {
     private final LogAdmin admin;
     private final Founding founding;
     private final Resumption resumption;
-    private final StateRelay feed;
+    private final StateRelay relay;
     private final Rulings rulings;
     private final CompletableFuture<String> refusal;
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
@@ -89,16 +89,16 @@ final class ControlLog {
         this.founding = founding;
         this.resumption = new Resumption(loop, log, founding.witnesses());
         this.refusal = founding.refusal();
-        this.feed = new StateRelay(loop, ControlFold.EMPTY);
+        this.relay = new StateRelay(loop, ControlFold.EMPTY);
         this.rulings = new Rulings(loop, this);
     }
 
-    StateRelay feed() {
-        return feed;
+    StateRelay relay() {
+        return relay;
     }
 
     ClusterState state() {
-        return feed.state();
+        return relay.state();
     }
 
     /** Whether it has read what the log held when it started, and still follows. Any thread may ask. */
@@ -226,7 +226,7 @@ final class ControlLog {
                                 lostItsEnd("The control log took a record at offset " + offset
                                         + ", though it was read up to " + read);
                             }
-                            return feed.await(state -> state.getNextOffset() > offset, FOLD_TIMEOUT_MS)
+                            return relay.await(state -> state.getNextOffset() > offset, FOLD_TIMEOUT_MS)
                                     .handle((state, timeout) -> outcome(offset, sentMs, timeout == null));
                         },
                         loop)
@@ -245,7 +245,7 @@ final class ControlLog {
                 .thenComposeAsync(
                         saved -> {
                             ClockReading clock = ClockReading.of(saved.appendTimeMs(), sentMs, loop.nowMs());
-                            return feed.await(state -> state.getNextOffset() > saved.offset(), FOLD_TIMEOUT_MS)
+                            return relay.await(state -> state.getNextOffset() > saved.offset(), FOLD_TIMEOUT_MS)
                                     .thenApply(_ -> clock);
                         },
                         loop);
@@ -270,7 +270,7 @@ final class ControlLog {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN, "The controller couldn't read back the change that it saved");
         }
-        feed.freshness().advanceTo(sentMs);
+        relay.freshness().advanceTo(sentMs);
         return new Saved(offset + 1, rejections.get(offset));
     }
 
@@ -393,7 +393,7 @@ final class ControlLog {
     }
 
     private void restore(ClusterState snapshot) {
-        feed.reset(snapshot);
+        relay.reset(snapshot);
         outcomesKnownFrom = snapshot.getNextOffset();
         beforeSnapshot.tailMap(snapshot.getNextOffset()).forEach(this::fold);
         beforeSnapshot.clear();
@@ -403,7 +403,7 @@ final class ControlLog {
         // Only controllers read the log, so no node ever runs a later release's rules on such a record.
         boolean late = Ruling.isNeeded(state(), record);
         ControlFold.Outcome outcome =
-                feed.append(offset, late ? record.toBuilder().clearChange().build() : record);
+                relay.append(offset, late ? record.toBuilder().clearChange().build() : record);
         TarnException rejection = late
                 ? new TarnException(ErrorCode.UNAVAILABLE, "The cluster has gone on to a newer format")
                 : outcome.rejection();

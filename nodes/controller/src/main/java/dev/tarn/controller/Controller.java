@@ -154,7 +154,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             Witnesses witnesses) {
         Controller controller = new Controller(cluster, node, environment, budget, witnesses);
         new ControllerMeters(controller, node.region(), environment.meters()).register();
-        controller.log.feed().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
+        controller.log.relay().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
         controller.loop.execute(controller.log::start);
         controller.loop.execute(controller::tick);
         return controller;
@@ -214,7 +214,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             return CompletableFuture.failedFuture(FormatGate.notOpen(state()));
         }
         return switch (call.getKindCase()) {
-            case SYNC_STATE -> log.feed().answer(call.getSyncState());
+            case SYNC_STATE -> log.relay().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
             case FIND_LEDGER_END -> onLoop(call.getFindLedgerEnd(), erasures::ledgerEnd);
             case CHECK_LEDGERS -> onLoop(call.getCheckLedgers(), new LedgerTransfers(erasures)::check);
@@ -282,7 +282,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         if (OldPrograms.isOne(report.getPosition())) {
             throw OldPrograms.refusal();
         }
-        log.feed().checkLineage(report.getPosition());
+        log.relay().checkLineage(report.getPosition());
         if (state().getRaisedFormat() > report.getPosition().getKnownFormat()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,

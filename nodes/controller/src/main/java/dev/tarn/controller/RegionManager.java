@@ -145,7 +145,7 @@ final class RegionManager {
         }
         if (membership.take(report, loop.nowMs())) {
             factsChanged();
-        } else if (assessed.getAppliedOffset() < log.feed().awaitedOffset()) {
+        } else if (assessed.getAppliedOffset() < log.relay().awaitedOffset()) {
             reviewSoon();
         }
         upgrade.take(report, loop.nowMs());
@@ -194,7 +194,7 @@ final class RegionManager {
     }
 
     private void watchLog(long nowMs) {
-        boolean silent = nowMs - log.feed().freshness().asOfMs() > LOG_SILENT_MS;
+        boolean silent = nowMs - log.relay().freshness().asOfMs() > LOG_SILENT_MS;
         if (silent && !logSilent) {
             LOG.warn(
                     "The log has saved nothing from region {} for {} s. Check the log nodes, and the network to them",
@@ -255,7 +255,7 @@ final class RegionManager {
         }
         upgrade.vote(next, nowMs);
         RegionProgress now = next.setAppliedOffset(
-                        progress.appliedOffset(log.feed().awaitedOffset()))
+                        progress.appliedOffset(log.relay().awaitedOffset()))
                 .build();
         if (!now.equals(assessed)) {
             assessed = now;

@@ -55,7 +55,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server without its threads, sockets and read path: it follows the control state, keeps its replicas fed, feeds
+ * A server without its threads, sockets and read path: it follows the control state, keeps its replicas current, supplies
  * others, and reports. What it holds appears in the catalog. Its state lives on the loop; any thread may call.
  */
 public final class ServerCore implements CallHandler {
@@ -89,7 +89,7 @@ public final class ServerCore implements CallHandler {
     private final LogEnds logEnds;
     private final boolean relay;
     private final Replicas replicas;
-    private final ReplicationServer feeds;
+    private final ReplicationServer replication;
     private final Checkpointer checkpointer;
     private final Resealer resealer;
     private final Rewriter rewriter;
@@ -166,7 +166,7 @@ public final class ServerCore implements CallHandler {
                 control::refresh);
         replicas = new Replicas(host);
         remains = new ServerRemains(host, activity, replicas, new PurgeGoals());
-        feeds = new ReplicationServer(resources, replicas, outbound, embedded);
+        replication = new ReplicationServer(resources, replicas, outbound, embedded);
         Errands errands = new Errands(node, resources, control::state);
         silentWriters = new SilentWriters(errands, replicas);
         markNoter =
@@ -439,18 +439,18 @@ public final class ServerCore implements CallHandler {
 
     private CompletableFuture<Reply> answer(Call call, long arrivedMs) {
         return switch (call.getKindCase()) {
-            case FETCH_STREAM -> feeds.answer(call.getFetchStream(), arrivedMs);
-            case POLL_STREAMS -> feeds.answer(call.getPollStreams(), arrivedMs);
-            case FETCH_BASE -> feeds.answer(call.getFetchBase());
-            case FETCH_CODING -> feeds.answer(call.getFetchCoding());
-            case SCAN_ROWS -> feeds.answer(call.getScanRows());
-            case ASK_MARKS -> feeds.answer(call.getAskMarks());
-            case HAND_OVER -> feeds.answer(call.getHandOver());
-            case DIGEST -> feeds.answer(call.getDigest());
-            case WATCH_KEYS -> feeds.answer(call.getWatchKeys());
-            case COUNT_WRITES -> feeds.answer(call.getCountWrites());
-            case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
-            case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());
+            case FETCH_STREAM -> replication.answer(call.getFetchStream(), arrivedMs);
+            case POLL_STREAMS -> replication.answer(call.getPollStreams(), arrivedMs);
+            case FETCH_BASE -> replication.answer(call.getFetchBase());
+            case FETCH_CODING -> replication.answer(call.getFetchCoding());
+            case SCAN_ROWS -> replication.answer(call.getScanRows());
+            case ASK_MARKS -> replication.answer(call.getAskMarks());
+            case HAND_OVER -> replication.answer(call.getHandOver());
+            case DIGEST -> replication.answer(call.getDigest());
+            case WATCH_KEYS -> replication.answer(call.getWatchKeys());
+            case COUNT_WRITES -> replication.answer(call.getCountWrites());
+            case WRITE_CHECKPOINT -> replication.answer(call.getWriteCheckpoint());
+            case WRITE_REWRITE -> replication.rewrite(call.getWriteRewrite());
             case ASK_ERASURES -> ErasureAnswers.answer(replicas, call.getAskErasures());
             case FIND_REMAINS ->
                 remains.find(call.getFindRemains())

@@ -84,7 +84,7 @@ class EmbeddedBudgetsTest {
     private void follow(int readers, int chunkBytes) {
         Supplier<CompletableFuture<Reply>> step = step(chunkBytes);
         for (int i = 0; i < readers; i++) {
-            feeds.ask(() -> budgets.feed(1, completedFuture(true), step));
+            feeds.ask(() -> budgets.poll(1, completedFuture(true), step));
         }
     }
 

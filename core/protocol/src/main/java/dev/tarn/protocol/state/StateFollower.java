@@ -57,7 +57,7 @@ public final class StateFollower implements AutoCloseable {
     private final Loop loop;
     private final Transport transport;
     private final Supplier<List<String>> sources;
-    private final StateRelay feed;
+    private final StateRelay relay;
     private volatile boolean closed;
     private boolean prefersDatasets;
     private BiConsumer<Long, Long> onLogTime = (logMs, withinMs) -> {};
@@ -82,11 +82,11 @@ public final class StateFollower implements AutoCloseable {
         this(loop, transport, sources, new StateRelay(loop, initial));
     }
 
-    public StateFollower(Loop loop, Transport transport, Supplier<List<String>> sources, StateRelay feed) {
+    public StateFollower(Loop loop, Transport transport, Supplier<List<String>> sources, StateRelay relay) {
         this.loop = loop;
         this.transport = transport;
         this.sources = sources;
-        this.feed = feed;
+        this.relay = relay;
         this.lastProbeMs = loop.nowMs();
     }
 
@@ -116,17 +116,17 @@ public final class StateFollower implements AutoCloseable {
 
     /** Its next_offset is 0 until a source has answered. */
     public ClusterState state() {
-        return feed.state();
+        return relay.state();
     }
 
     /** See {@link StateRelay#freshness}. */
     public Freshness freshness() {
-        return feed.freshness();
+        return relay.freshness();
     }
 
     /** See {@link StateRelay#datasetsFreshness}. */
     public Freshness datasetsFreshness() {
-        return feed.datasetsFreshness();
+        return relay.datasetsFreshness();
     }
 
     /** For a proof that no dataset had changed by that time. Call it on the loop. */
@@ -137,26 +137,26 @@ public final class StateFollower implements AutoCloseable {
 
     /** See {@link StateRelay#awaitedOffset}. Ask on the loop. */
     public long awaitedOffset() {
-        return feed.awaitedOffset();
+        return relay.awaitedOffset();
     }
 
     /** See {@link StateRelay#addListener}. */
     public void addListener(Consumer<ClusterState> listener) {
-        feed.addListener(listener);
+        relay.addListener(listener);
     }
 
     public void removeListener(Consumer<ClusterState> listener) {
-        feed.removeListener(listener);
+        relay.removeListener(listener);
     }
 
     /** See {@link StateRelay#await}. */
     public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
-        return feed.await(condition, timeoutMs);
+        return relay.await(condition, timeoutMs);
     }
 
     /** Serves another node's poll from this copy. */
     public CompletableFuture<Reply> answer(SyncState sync) {
-        return feed.answer(sync);
+        return relay.answer(sync);
     }
 
     /** For one who waits for freshness, which ends no long poll. Call it on the loop, as often as wanted. */
@@ -174,7 +174,7 @@ public final class StateFollower implements AutoCloseable {
 
     /** See {@link StateRelay#logLost}. Writes must be refused meanwhile. */
     public Optional<String> logLost() {
-        return feed.logLost();
+        return relay.logLost();
     }
 
     /** Why the latest poll failed, if it did. */
@@ -333,7 +333,7 @@ public final class StateFollower implements AutoCloseable {
                         suspectLoss(TarnException.from(failure).getMessage());
                         startOverFrom(address);
                     } else if (failure == null && fresh) {
-                        feed.setLogLost(null);
+                        relay.setLogLost(null);
                     }
                 });
     }
@@ -354,7 +354,7 @@ public final class StateFollower implements AutoCloseable {
                                     && !OldPrograms.isOne(reply.getStateUpdate().getPosition())
                                     && state().getDatasetsCount() == 0) {
                                 ControlFold.checkFormat(other.getFormat());
-                                feed.replace(other);
+                                relay.replace(other);
                                 source = address;
                                 poll();
                             }
@@ -368,12 +368,12 @@ public final class StateFollower implements AutoCloseable {
             if (logLost().isEmpty() && state().getNextOffset() > 0 && !closed) {
                 LOG.error("The control state stays at offset {}. {}", state().getNextOffset(), reason);
             }
-            feed.setLogLost(reason);
+            relay.setLogLost(reason);
         }
     }
 
     private boolean apply(StateUpdate update, long sentMs) {
-        feed.checkLineage(update.getPosition());
+        relay.checkLineage(update.getPosition());
         if (update.hasLogMs()) {
             onLogTime.accept(update.getLogMs(), loop.nowMs() - sentMs);
         }
@@ -382,10 +382,10 @@ public final class StateFollower implements AutoCloseable {
         }
         try {
             if (!update.getSnapshot().isEmpty()) {
-                feed.receive(update.getSnapshot());
+                relay.receive(update.getSnapshot());
             }
             for (OffsetRecord record : update.getRecordsList()) {
-                feed.append(record.getOffset(), ControlRecord.parseFrom(record.getRecord()));
+                relay.append(record.getOffset(), ControlRecord.parseFrom(record.getRecord()));
             }
         } catch (IOException e) {
             throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);

@@ -75,7 +75,7 @@ public final class StateRelay {
     private boolean publishing;
     private boolean listenersBehind;
 
-    /** {@link ControlFold#apply}, or something that remembers its results for the many feeds of one process. */
+    /** {@link ControlFold#apply}, or something that remembers its results for the many relays of one process. */
     public interface Fold {
         ControlFold.Outcome apply(ClusterState state, long offset, ControlRecord record);
     }

@@ -133,21 +133,21 @@ public final class Base implements AutoCloseable {
     }
 
     /**
-     * Appends the blocks in {@code [from, feed.to)}, all or none. Their contents are checked when the base is sealed.
-     * It keeps none of the feed's bytes.
+     * Appends the blocks in {@code [from, reply.to)}, all or none. Their contents are checked when the base is sealed.
+     * It keeps none of the reply's bytes.
      *
      * @return false if the range doesn't continue the position, or the base is sealed
      */
-    public boolean append(long from, BaseReply feed) {
-        return append(from, feed, null, 0);
+    public boolean append(long from, BaseReply reply) {
+        return append(from, reply, null, 0);
     }
 
     /** The same for a base that is to be read beneath a stream from a cut on. If that is read through a cache, it warms that. */
-    public boolean append(long from, BaseReply feed, @Nullable StreamStore stream, long cut) {
-        return DamagedBaseException.naming(directory, () -> appendBlocks(from, feed, stream, cut));
+    public boolean append(long from, BaseReply reply, @Nullable StreamStore stream, long cut) {
+        return DamagedBaseException.naming(directory, () -> appendBlocks(from, reply, stream, cut));
     }
 
-    private synchronized boolean appendBlocks(long from, BaseReply feed, @Nullable StreamStore stream, long cut) {
+    private synchronized boolean appendBlocks(long from, BaseReply reply, @Nullable StreamStore stream, long cut) {
         checkOpen();
         if (from != position() || sealed()) {
             return false;
@@ -158,7 +158,7 @@ public final class Base implements AutoCloseable {
         if (blocks.size() >= FileAppender.PAGE_BYTES) {
             blocks.appender().gather();
         }
-        FramedBlocks framed = new FramedBlocks(from, feed);
+        FramedBlocks framed = new FramedBlocks(from, reply);
         long position = blocks.size();
         blocks.append(framed.headers, framed.parts);
         for (int i = 0; i < framed.headers.size(); i++) {
@@ -212,7 +212,7 @@ public final class Base implements AutoCloseable {
         if (portion.to() < position()) {
             namingDamage(() -> readFile(portion));
         }
-        return portion.feed.build();
+        return portion.reply.build();
     }
 
     /** Lets later reads have the arrays of a {@link #read}'s blocks. Call it once, when nothing refers to those any more. */
@@ -476,21 +476,21 @@ public final class Base implements AutoCloseable {
 
     /** What one {@link #read} returns. */
     private static final class Portion {
-        final BaseReply.Builder feed;
+        final BaseReply.Builder reply;
         boolean full;
         private long room;
 
         Portion(long from, int maxBytes) {
-            feed = BaseReply.newBuilder().setTo(from);
+            reply = BaseReply.newBuilder().setTo(from);
             room = maxBytes;
         }
 
         long to() {
-            return feed.getTo();
+            return reply.getTo();
         }
 
         void add(Frame frame) {
-            feed.setTo(frame.to());
+            reply.setTo(frame.to());
             if (frame.payloadBytes() > 0) {
                 add(OffsetBlock.newBuilder()
                         .setOffset(frame.to() - 1)
@@ -501,7 +501,7 @@ public final class Base implements AutoCloseable {
         }
 
         void add(OffsetBlock block) {
-            feed.addBlocks(block).setTo(block.getOffset() + 1);
+            reply.addBlocks(block).setTo(block.getOffset() + 1);
             int size = Frame.HEADER_BYTES + block.getBlock().size();
             room -= size;
             full = size > room;

@@ -29,8 +29,8 @@ public final class BaseScan {
         if (offset >= sealed.endOffset()) {
             return false;
         }
-        BaseReply feed = base.read(offset, maxBytes);
-        for (OffsetBlock logged : feed.getBlocksList()) {
+        BaseReply reply = base.read(offset, maxBytes);
+        for (OffsetBlock logged : reply.getBlocksList()) {
             if (logged.getOffset() < sealed.endOffset()) {
                 ArrayRange range = ArrayRange.of(logged.getBlock());
                 Block block = Block.parse(range.array(), range.start(), range.end());
@@ -39,8 +39,8 @@ public final class BaseScan {
                 }
             }
         }
-        Base.recycle(feed);
-        offset = feed.getTo();
+        Base.recycle(reply);
+        offset = reply.getTo();
         return true;
     }
 }

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A feed's blocks as the frames of a base's file, without a copy. A block lies at its frame's last offset. A frame
+ * A reply's blocks as the frames of a base's file, without a copy. A block lies at its frame's last offset. A frame
  * without a payload covers a gap in the log.
  */
 final class FramedBlocks {
@@ -20,18 +20,18 @@ final class FramedBlocks {
     final List<ByteBuffer> parts = new ArrayList<>();
     final List<ArrayRange> payloads = new ArrayList<>();
 
-    FramedBlocks(long from, BaseReply feed) {
+    FramedBlocks(long from, BaseReply reply) {
 
         long next = from;
-        for (OffsetBlock block : feed.getBlocksList()) {
-            if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
+        for (OffsetBlock block : reply.getBlocksList()) {
+            if (block.getOffset() < next || block.getOffset() >= reply.getTo()) {
                 throw StoreErrors.corrupt("The block at offset " + block.getOffset() + " is out of order");
             }
             add(ArrayRange.of(block.getBlock()), next, block.getOffset() + 1);
             next = block.getOffset() + 1;
         }
-        if (next < feed.getTo()) {
-            add(GAP, next, feed.getTo());
+        if (next < reply.getTo()) {
+            add(GAP, next, reply.getTo());
         }
     }
 

@@ -12,7 +12,7 @@ import dev.tarn.store.stream.StreamChunk;
 public record Frame(byte[] bytes) {
     public static final int HEADER_BYTES = 32;
 
-    /** Bases have kept it. Feed chunks have the newest. */
+    /** Bases have kept it. Stream chunks have the newest. */
     static final int FIRST_FORMAT = 1;
 
     private static final int FORMAT_AT = 4;

@@ -64,7 +64,7 @@ public final class Lookup {
     /** Throws unless what was looked up since the store had this state was derived from all of its writes. */
     public static void requireNoGapsSince(StreamStore stream, StreamState earlier) {
         if (stream.hasHadGapsSince(earlier)) {
-            throw new Failed(ErrorCode.UNAVAILABLE, "The replica is catching up with a compacted feed", null);
+            throw new Failed(ErrorCode.UNAVAILABLE, "The replica is catching up with a compacted stream", null);
         }
     }
 

@@ -3,7 +3,7 @@ package dev.tarn.store.stream;
 import dev.tarn.store.file.FrameReader;
 import java.util.List;
 
-/** Makes one feed chunk out of stored ones. It may start anywhere, and ends where a stored chunk does. */
+/** Makes one stream chunk out of stored ones. It may start anywhere, and ends where a stored chunk does. */
 final class ChunkReader {
     private final StreamChunkBuilder chunk;
     private final long from;

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A file of feed chunks. An entry's location is its segment's id, above its position in the file. */
+/** A file of stream chunks. An entry's location is its segment's id, above its position in the file. */
 public final class Segment {
     static final int POSITION_BITS = 27;
     static final int MAX_ID = (1 << (IndexTable.LOCATION_BITS - POSITION_BITS)) - 1;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * It is never synced itself: if it is missing or damaged, the segment is read instead.
  *
  * <p>The file is a series of frames. The first has {@code seed:8 keys:4 size:8 firstOffset:8 kinds:4 unindexedBytes:8
- * endSize:4}, a feed chunk without entries that ends as the segment does, and the {@link FrameDirectory}. The others
+ * endSize:4}, a stream chunk without entries that ends as the segment does, and the {@link FrameDirectory}. The others
  * have the {@linkplain HintBuffer hints} of the indexed entries, and the last is empty.
  *
  * @param keys how many the store had when this was written

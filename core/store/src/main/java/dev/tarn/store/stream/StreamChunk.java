@@ -224,7 +224,7 @@ public final class StreamChunk {
 
     private static void check(boolean holds, String otherwise) {
         if (!holds) {
-            throw StoreErrors.corrupt("A feed chunk " + otherwise);
+            throw StoreErrors.corrupt("A stream chunk " + otherwise);
         }
     }
 }

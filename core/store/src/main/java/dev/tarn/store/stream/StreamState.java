@@ -1,7 +1,7 @@
 package dev.tarn.store.stream;
 
 /**
- * Where a stream store stands, or where a feed chunk leaves it.
+ * Where a stream store stands, or where a stream chunk leaves it.
  *
  * @param position the first log offset that is not applied
  * @param epoch the log epoch of the record before the position, or {@link #NO_EPOCH} at the start and after a jump

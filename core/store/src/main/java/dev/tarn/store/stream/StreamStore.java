@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feed chunks in offset-ordered segments, under an index of each key's last entry. A replica has one for its streamed
+ * Stream chunks in offset-ordered segments, under an index of each key's last entry. A replica has one for its streamed
  * writes, shared by all versions, and one for the deltas that it derives for each version. Nothing is synced as it is
  * applied; after a crash the store reopens at some earlier position.
  *
@@ -174,7 +174,7 @@ public final class StreamStore implements AutoCloseable {
 
     /**
      * What a replica at any position needs next, with checksums checked. It ends with the stored chunk that passes
-     * {@code maxBytes}. Reading the whole feed is also how the store is scrubbed.
+     * {@code maxBytes}. Reading the whole stream is also how the store is scrubbed.
      *
      * @return null if there is nothing from that offset on
      */
@@ -386,7 +386,8 @@ public final class StreamStore implements AutoCloseable {
                 && stored.fingerprint() != StreamState.NO_FINGERPRINT) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "The feed has another record at offset " + (stored.position() - 1) + " than this replica applied");
+                    "The source has another record at offset " + (stored.position() - 1)
+                            + " than this replica applied");
         }
     }
 

@@ -132,7 +132,7 @@ final class BasePuller {
                 leave();
             }
         } else if (source instanceof Source.Donor(PeerSurvey.Answer donor)
-                && donor.feed().getBusy()
+                && donor.reply().getBusy()
                 && use() == Budget.Use.REBUILD
                 && !logFailed
                 && host.logTurn().ask()) {
@@ -217,13 +217,13 @@ final class BasePuller {
         by.when(
                 open.next(),
                 records -> {
-                    BaseReply feed = asFeed(records);
-                    long dueMs = host.nowMs() + (sparesDonor ? host.logTurn().chargeMs(feed.getSerializedSize()) : 0);
-                    host.count(Count.BASE_REREAD, beganAsRebuild && !sparesDonor ? feed.getSerializedSize() : 0);
+                    BaseReply reply = asReply(records);
+                    long dueMs = host.nowMs() + (sparesDonor ? host.logTurn().chargeMs(reply.getSerializedSize()) : 0);
+                    host.count(Count.BASE_REREAD, beganAsRebuild && !sparesDonor ? reply.getSerializedSize() : 0);
                     budgeted(
                             sparesDonor ? Count.BASE_FROM_LOG_TURN : Count.BASE_FROM_LOG,
-                            () -> append(by, from, feed, () -> records.forEach(LogRecord::recycle)),
-                            done -> readLogAt(dueMs, open, feed.getTo()));
+                            () -> append(by, from, reply, () -> records.forEach(LogRecord::recycle)),
+                            done -> readLogAt(dueMs, open, reply.getTo()));
                 },
                 failure -> {
                     logFailed = true;
@@ -240,12 +240,12 @@ final class BasePuller {
         }
     }
 
-    private static BaseReply asFeed(List<LogRecord> records) {
-        BaseReply.Builder feed = BaseReply.newBuilder().setTo(records.getLast().offset() + 1);
-        records.forEach(record -> feed.addBlocks(OffsetBlock.newBuilder()
+    private static BaseReply asReply(List<LogRecord> records) {
+        BaseReply.Builder reply = BaseReply.newBuilder().setTo(records.getLast().offset() + 1);
+        records.forEach(record -> reply.addBlocks(OffsetBlock.newBuilder()
                 .setOffset(record.offset())
                 .setBlock(UnsafeByteOperations.unsafeWrap(record.array(), 0, record.length()))));
-        return feed.build();
+        return reply.build();
     }
 
     /** Waits outside the budget, so that a slow push holds up no other copy. */
@@ -269,7 +269,9 @@ final class BasePuller {
         }
         Activity by = reading;
         budgeted(
-                Count.BASE_FROM_PEER, () -> fetchBlocks(by, peer), feed -> copy(peer, fetchesOn(feed) ? available : 0));
+                Count.BASE_FROM_PEER,
+                () -> fetchBlocks(by, peer),
+                reply -> copy(peer, fetchesOn(reply) ? available : 0));
     }
 
     /** While the push writes more, the next chunk is left to fill. */
@@ -292,7 +294,7 @@ final class BasePuller {
     }
 
     /** @param then runs in the job, once the base has the blocks */
-    private CompletableFuture<BaseReply> append(Activity by, long from, BaseReply feed, Runnable then) {
+    private CompletableFuture<BaseReply> append(Activity by, long from, BaseReply reply, Runnable then) {
         Push push = hosted.push();
         StreamStore served = replica.hostedStream()
                 .filter(_ -> States.running(push))
@@ -301,8 +303,8 @@ final class BasePuller {
         long cut = push.getCutCount() == 0 ? 0 : push.getCut(replica.streamPartition());
         return replica.jobs()
                 .change(by, host.resources().bulk().work(), () -> {
-                    host.room().takeForBase(feed.getSerializedSize());
-                    boolean appended = base.append(from, feed, served, cut);
+                    host.room().takeForBase(reply.getSerializedSize());
+                    boolean appended = base.append(from, reply, served, cut);
                     if (appended) {
                         then.run();
                     }
@@ -312,7 +314,7 @@ final class BasePuller {
                     if (!appended) {
                         throw new TarnException(ErrorCode.CONFLICT, "The blocks came from an earlier source first");
                     }
-                    return feed;
+                    return reply;
                 });
     }
 
@@ -327,12 +329,12 @@ final class BasePuller {
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> by.start(step),
                                 BaseReply::getSerializedSize),
-                feed -> {
+                reply -> {
                     inStep = false;
-                    host.count(from, feed.getSerializedSize());
+                    host.count(from, reply.getSerializedSize());
                     hosted.sealIfComplete();
                     if (!by.stopped()) {
-                        next.accept(feed);
+                        next.accept(reply);
                     }
                 },
                 failure -> {

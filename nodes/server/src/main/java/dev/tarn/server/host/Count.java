@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
-/** The counters of a server's feeds. */
+/** The counters of a server's replication. */
 public enum Count {
     STREAM_FROM_LOG("stream.bytes", "source", "log"),
     STREAM_FROM_LEADER("stream.bytes", "source", "leader"),

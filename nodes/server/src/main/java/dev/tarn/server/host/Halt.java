@@ -25,7 +25,7 @@ public record Halt(String cause, int loss, boolean refuses) {
         return new Halt(
                 "The log has lost records: " + witness.address() + " has halted over them"
                         + (refuses ? ". This replica may lack them, and answers no reads" : ""),
-                witness.feed().getLost().getLoss(),
+                witness.reply().getLost().getLoss(),
                 refuses);
     }
 

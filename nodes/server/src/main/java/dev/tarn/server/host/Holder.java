@@ -24,7 +24,7 @@ public sealed interface Holder {
 
     /**
      * An application's embedded reader. It holds the partitions that it chooses, and the control state doesn't know of
-     * it, so nothing waits for it. It never reads the log, and feeds nobody.
+     * it, so nothing waits for it. It never reads the log, and supplies nobody.
      *
      * @param salt spreads readers over a partition's replicas
      */

@@ -112,7 +112,7 @@ public final class HostedReplica {
         then.run();
         notedHalt.ifPresent(this::halt);
         if (state instanceof Halted(Halt halt)) {
-            stopFeeding(halt);
+            stopReplicating(halt);
         } else {
             enter(new Choosing());
         }
@@ -121,9 +121,9 @@ public final class HostedReplica {
             return;
         }
         if (exact) {
-            new StreamPuller(this, stream.feeding).start();
+            new StreamPuller(this, stream.replicating).start();
         } else {
-            new Refetch(new OldStream(this, stream.feeding), stream.feeding).start();
+            new Refetch(new OldStream(this, stream.replicating), stream.replicating).start();
         }
     }
 
@@ -238,14 +238,14 @@ public final class HostedReplica {
         if (halt.logLost()) {
             noteOnDisk(halt);
         }
-        stopFeeding(halt);
+        stopReplicating(halt);
     }
 
-    private void stopFeeding(Halt halt) {
+    private void stopReplicating(Halt halt) {
         bases.all().forEach(HostedBase::leave);
         HostedStream stream = open;
         if (stream != null) {
-            stream.feeding.stop();
+            stream.replicating.stop();
             if (halt.refuses() || halt.acceptedIn(dataset)) {
                 stream.view.stop();
             } else if (halt.logLost() && !blank()) {

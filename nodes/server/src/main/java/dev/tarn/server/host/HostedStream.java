@@ -22,7 +22,7 @@ public final class HostedStream {
     /** Of the jobs that use the store. */
     final Activity activity;
     /** Of what moves the store on, which a halt ends. */
-    final Activity feeding;
+    final Activity replicating;
 
     /** The freshness that holds once the stream reaches each position. */
     private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
@@ -33,7 +33,7 @@ public final class HostedStream {
     HostedStream(HostedReplica replica, Replica view, Activity activity) {
         this.view = view;
         this.activity = activity;
-        feeding = activity.child();
+        replicating = activity.child();
         writer = new StreamWriter(
                 view.stream(),
                 replica::dataset,
@@ -119,7 +119,7 @@ public final class HostedStream {
     /** Lets go of what lies below the dataset's trim mark. */
     void trim(HostedReplica replica) {
         long mark = replica.dataset().getTrim(replica.streamPartition());
-        if (trimming || feeding.stopped() || mark <= store().state().trim()) {
+        if (trimming || replicating.stopped() || mark <= store().state().trim()) {
             return;
         }
         trimming = true;
@@ -127,12 +127,13 @@ public final class HostedStream {
             trimming = false;
             trim(replica);
         };
-        feeding.when(
-                replica.jobs().change(feeding, replica.host().resources().live().work(), () -> {
-                    writer.trim(mark);
-                    return true;
-                }),
+        replicating.when(
+                replica.jobs()
+                        .change(replicating, replica.host().resources().live().work(), () -> {
+                            writer.trim(mark);
+                            return true;
+                        }),
                 done -> again.run(),
-                failure -> feeding.after(LogReader.HEARTBEAT_MS, again));
+                failure -> replicating.after(LogReader.HEARTBEAT_MS, again));
     }
 }

@@ -51,7 +51,7 @@ record OldStream(HostedReplica replica, Activity activity) implements Refetch.Su
     }
 
     @Override
-    public void startFeed() {
+    public void startReplicating() {
         new StreamPuller(replica, activity).start();
     }
 

@@ -25,7 +25,7 @@ public record ReplicaJobs(HostedReplica replica) {
         return changing(by, use(by, executor, job), replica.owner()::changed);
     }
 
-    /** The same for a job of the live feed, on about so many bytes. */
+    /** The same for a job of the live stream, on about so many bytes. */
     public <T> CompletableFuture<T> changeLive(Activity by, long bytes, Supplier<T> job) {
         return changing(by, useLive(by, bytes, job), () -> replica.owner().streamed(bytes));
     }

@@ -26,7 +26,7 @@ public sealed interface ReplicaState {
     /** It takes what a peer has, within the budget for rebuilds, until that peer has no more. */
     record Copying(PeerReader reader) implements ReplicaState {}
 
-    /** It takes the live feed of a replica ahead of it in line. */
+    /** It takes the live stream of a replica ahead of it in line. */
     record Following(PeerReader reader) implements ReplicaState {}
 
     /** It reads the log itself. */
@@ -43,7 +43,7 @@ public sealed interface ReplicaState {
         };
     }
 
-    /** Ends whatever feeds the replica in this state. */
+    /** Ends whatever supplies the replica in this state. */
     default void leave() {
         switch (this) {
             case Copying(PeerReader reader) -> reader.close();

@@ -289,7 +289,7 @@ public final class Replicas {
         sweeper.sweepSoon();
     }
 
-    /** The size of a chunk of the live feed, such that one for each replica fits in a share of the heap. */
+    /** The size of a chunk of the live stream, such that one for each replica fits in a share of the heap. */
     public int liveChunkBytes() {
         Resources resources = host.resources();
         long share = resources.machine().heapBytes() / HEAP_SHARES / Math.max(1, hosted.size());

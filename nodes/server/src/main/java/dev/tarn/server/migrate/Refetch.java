@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * the records of that format.
  *
  * <p>A store that is known to lack neither is <em>exact</em>, and has a note that says so. Any other is fetched again from
- * the log or an exact peer. It is fed, and so served, only if that can't be done, as when it may be the only copy.
+ * the log or an exact peer. It replicates, and so served, only if that can't be done, as when it may be the only copy.
  */
 public final class Refetch {
     private static final Logger LOG = LoggerFactory.getLogger(Refetch.class);
@@ -30,7 +30,7 @@ public final class Refetch {
 
     private final Subject replica;
     private final Activity activity;
-    private boolean fed;
+    private boolean replicating;
 
     /** The replica whose store isn't known to be exact. */
     public interface Subject {
@@ -51,7 +51,7 @@ public final class Refetch {
 
         void becomeExact();
 
-        void startFeed();
+        void startReplicating();
 
         /** Deletes the store, and opens an empty one. */
         void rebuild();
@@ -91,10 +91,10 @@ public final class Refetch {
         return store.state().position() <= store.state().trim();
     }
 
-    /** Starts the store's feed when that is safe. Runs until it is exact, or the replica has halted or dropped it. */
+    /** Starts the store's replication when that is safe. Runs until it is exact, or the replica has halted or dropped it. */
     public void start() {
         if (!replica.mayRefetch()) {
-            feed();
+            replicate();
         }
         // A saved state may lack a format or a schema that the store has met.
         OptionalInt firstFormat = replica.firstFormat();
@@ -107,7 +107,7 @@ public final class Refetch {
                     replica.saveNote(),
                     done -> {
                         replica.becomeExact();
-                        feed();
+                        replicate();
                     },
                     failure -> retry(failure.getMessage()));
         }
@@ -128,10 +128,10 @@ public final class Refetch {
                 && dataset.getPushesList().stream().anyMatch(push -> push.hasCheckpointOf() && !push.hasOver());
     }
 
-    private void feed() {
-        if (!fed) {
-            fed = true;
-            replica.startFeed();
+    private void replicate() {
+        if (!replicating) {
+            replicating = true;
+            replica.startReplicating();
         }
     }
 
@@ -140,7 +140,7 @@ public final class Refetch {
             LOG.info("{} fetches its stream again, as an earlier release may have left writes out", replica);
             replica.rebuild();
         } else {
-            feed();
+            replicate();
             retry("the log lacks some of it");
         }
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * What a server spends on embedded readers. Nobody limits their number, so all that they take is budgeted, the live feed
+ * What a server spends on embedded readers. Nobody limits their number, so all that they take is budgeted, the live stream
  * included, and apart from what the cluster's own replicas take. A crowd then lags, and the server doesn't. Call it on the
  * loop alone.
  */
@@ -15,8 +15,8 @@ public final class EmbeddedBudgets {
     /** A reply costs the server about as much as sending this many bytes, however few it has. */
     private static final int REPLY_BYTES = 4 << 10;
 
-    /** Most chunks of a live feed are far smaller than those of a copy. */
-    private static final int FEED_STEP_BYTES = 16 << 10;
+    /** Most chunks of the live stream are far smaller than those of a copy. */
+    private static final int STREAM_STEP_BYTES = 16 << 10;
 
     /** Polls are held so that their replies come at about this rate, and a crowd gets fewer and larger chunks. */
     private static final int REPLIES_PER_MS = 2;
@@ -25,23 +25,23 @@ public final class EmbeddedBudgets {
     private static final long RATIONED_MS = 100;
 
     private final Loop loop;
-    private final Budget feeds;
+    private final Budget streams;
     private final Budget copies;
     private int polls;
 
     public EmbeddedBudgets(Loop loop, boolean unlimited, int copyStepBytes) {
         this.loop = loop;
-        feeds = new Budget(loop, unlimited, FEED_STEP_BYTES);
+        streams = new Budget(loop, unlimited, STREAM_STEP_BYTES);
         copies = new Budget(loop, unlimited, copyStepBytes);
     }
 
-    /** Answers a poll of the live feed, no sooner than it has news. */
-    public CompletableFuture<Reply> feed(
+    /** Answers a poll of the live stream, no sooner than it has news. */
+    public CompletableFuture<Reply> poll(
             long datasetId, CompletableFuture<?> news, Supplier<CompletableFuture<Reply>> step) {
         CompletableFuture<Void> held = new CompletableFuture<>();
         loop.schedule(Math.min(++polls / REPLIES_PER_MS, Timing.POLL_WAIT_MS), () -> held.complete(null));
         return CompletableFuture.allOf(news, held)
-                .thenCompose(_ -> run(feeds, Budget.Use.REBUILD, datasetId, step))
+                .thenCompose(_ -> run(streams, Budget.Use.REBUILD, datasetId, step))
                 .whenCompleteAsync((_, _) -> polls--, loop);
     }
 
@@ -71,16 +71,16 @@ public final class EmbeddedBudgets {
     }
 
     /**
-     * Readers' copies are the first to give way, and their feeds the last.
+     * Readers' copies are the first to give way, and their streams the last.
      *
      * @param clusterCopying whether a push or a rebuild is passing through this server
      */
     public void adjust(Budget.Load load, boolean clusterCopying) {
-        feeds.adjust(load == Budget.Load.SUFFERING && copies.aboveFloor() ? Budget.Load.BUSY : load);
+        streams.adjust(load == Budget.Load.SUFFERING && copies.aboveFloor() ? Budget.Load.BUSY : load);
         copies.adjust(clusterCopying ? Budget.Load.SUFFERING : load);
     }
 
     public boolean aboveFloor() {
-        return feeds.aboveFloor() || copies.aboveFloor();
+        return streams.aboveFloor() || copies.aboveFloor();
     }
 }

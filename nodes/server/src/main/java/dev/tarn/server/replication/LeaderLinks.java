@@ -41,9 +41,9 @@ public final class LeaderLinks {
          * Takes its part of a reply.
          *
          * @param sentMs from before the request was made
-         * @param doneWithBytes may be run once, on the loop, after which the feed's chunk is overwritten
+         * @param doneWithBytes may be run once, on the loop, after which the reply's chunk is overwritten
          */
-        void answered(StreamReply feed, long sentMs, Runnable doneWithBytes);
+        void answered(StreamReply reply, long sentMs, Runnable doneWithBytes);
 
         void refused(TarnException failure);
     }

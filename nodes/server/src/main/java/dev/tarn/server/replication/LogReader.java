@@ -30,7 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
+/** Supplies a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
 public final class LogReader {
     public static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
@@ -202,7 +202,7 @@ public final class LogReader {
                         .log()
                         .append(topic, replica.streamPartition(), beat.build().toByteArray()),
                 offset -> {
-                    // A peer may have fed it a generation that the control state lacks.
+                    // A peer may have sent it a generation that the control state lacks.
                     if (offset < held && Generations.of(held) <= generations) {
                         replica.halt(Halt.logLost(
                                 replica,

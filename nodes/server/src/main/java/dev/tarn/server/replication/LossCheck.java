@@ -19,14 +19,14 @@ import java.util.concurrent.Executor;
 
 /**
  * Compares a store from before an accepted loss with the log. A replica that was away then may hold what was given up,
- * and no peer's feed is sure to show that. So until this has passed it takes no feed, and gives none to those that have.
+ * and no peer's chunks are sure to show that. So until this has passed it takes no chunk, and gives none to those that have.
  */
 public record LossCheck(HostedReplica replica) {
     private static final long PATIENCE_MS = 10_000;
     /** Short, since a log that has lost nothing may have no record to give. */
     private static final long PROBE_MS = 2_000;
 
-    /** Completes with whether the log still has the store's last record. If so, that is noted. Nothing may feed it meanwhile. */
+    /** Completes with whether the log still has the store's last record. If so, that is noted. Nothing may append to it meanwhile. */
     CompletableFuture<Boolean> run() {
         if (replica.dataset().getLossUnmarked()) {
             return failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "A loss of the log is being accepted"));

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
+/** Supplies a replica with chunks from another's store: the live stream, a catch-up and a rebuild alike. */
 public final class PeerReader {
     private static final long RETRY_MS = 50;
     private static final long LAP_MS = 5_000;
@@ -111,7 +111,7 @@ public final class PeerReader {
                                 replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> activity.start(() -> fetch(true, true)),
-                                done -> done.answer().feed().getChunk().size())
+                                done -> done.answer().reply().getChunk().size())
                 : fetch(bulk, false);
         activity.when(step, done -> stepped(done, bulk), this::failed);
     }
@@ -144,21 +144,21 @@ public final class PeerReader {
     }
 
     private CompletableFuture<Step> store(Answer answer, boolean bulk) {
-        if (!answer.feed().getExact()) {
+        if (!answer.reply().getExact()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
         }
-        if (answer.feed().getDoublings() > replica.doublings()) {
+        if (answer.reply().getDoublings() > replica.doublings()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "It has given up keys that this replica still keeps");
         }
-        if (answer.feed().getChunk().isEmpty()) {
+        if (answer.reply().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
-        if (answer.feed().getRestoreSteps() > replica.dataset().getRestoreSteps()) {
+        if (answer.reply().getRestoreSteps() > replica.dataset().getRestoreSteps()) {
             host.refreshState().run();
             throw new TarnException(
                     ErrorCode.UNAVAILABLE, "It knows of a restore that this replica has yet to hear of");
         }
-        int bytes = answer.feed().getChunk().size();
+        int bytes = answer.reply().getChunk().size();
         Supplier<Step> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), bytes);
             byte[] room = Recycler.ARRAYS.take(bytes);
@@ -174,7 +174,7 @@ public final class PeerReader {
 
     private static StreamChunk parse(Answer answer, byte[] room) {
         try {
-            return StreamChunk.parse(answer.feed().getChunk(), room);
+            return StreamChunk.parse(answer.reply().getChunk(), room);
         } catch (TarnException damaged) {
             // The fault is the peer's or the network's, so it must not pass for damage to this replica.
             throw new TarnException(
@@ -183,10 +183,10 @@ public final class PeerReader {
     }
 
     private void stepped(Step step, boolean bulk) {
-        int bytes = step.answer().feed().getChunk().size();
+        int bytes = step.answer().reply().getChunk().size();
         // The chunk would keep the whole reply on the heap.
         latest = bytes == 0 ? step.answer() : step.answer().withoutChunk();
-        if (latest.feed().getRationed()) {
+        if (latest.reply().getRationed()) {
             replica.view().markRationed(host.nowMs());
         }
         host.count(bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER, bytes);
@@ -230,7 +230,7 @@ public final class PeerReader {
             replica.halt(
                     Halt.logLost(replica, address() + " follows it, and has another history. " + failure.getMessage()));
         } else {
-            replica.troubles().note("can't take the feed of " + address(), failure.getMessage());
+            replica.troubles().note("can't replicate from " + address(), failure.getMessage());
             onEnd.accept(Ending.FAILED);
         }
     }
@@ -243,10 +243,10 @@ public final class PeerReader {
         }
 
         @Override
-        public void answered(StreamReply feed, long sentMs, Runnable doneWithBytes) {
+        public void answered(StreamReply reply, long sentMs, Runnable doneWithBytes) {
             activity.guard(() -> {
                 try {
-                    CompletableFuture<Step> step = store(Answer.of(host, address(), feed, sentMs), false);
+                    CompletableFuture<Step> step = store(Answer.of(host, address(), reply, sentMs), false);
                     if (step.state() == Future.State.SUCCESS) {
                         doneWithBytes.run();
                         stepped(step.resultNow(), false);

@@ -75,7 +75,7 @@ public final class ReplicationServer {
         if (fetch.getProbe()) {
             return CompletableFuture.completedFuture(reply(probe(fetch, arrivedMs)));
         }
-        HostedReplica replica = feeder(fetch);
+        HostedReplica replica = source(fetch);
         if (fetch.getRebuild()) {
             return copy(
                     Budget.Use.REBUILD,
@@ -98,7 +98,7 @@ public final class ReplicationServer {
         Executor work = (fetch.getEmbedded() ? resources.bulk() : resources.live()).work();
         Supplier<CompletableFuture<Reply>> step = () -> read(replica, fetch, arrivedMs, work, liveBytes(fetch));
         return fetch.getEmbedded()
-                ? embedded.feed(fetch.getDatasetId(), news, step)
+                ? embedded.poll(fetch.getDatasetId(), news, step)
                 : news.thenCompose(_ -> step.get());
     }
 
@@ -119,16 +119,16 @@ public final class ReplicationServer {
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
-        StreamReply.Builder feed = fetch.getLossesAccepted() == replica.lossesAccepted()
+        StreamReply.Builder reply = fetch.getLossesAccepted() == replica.lossesAccepted()
                 ? standing(replica, arrivedMs)
                 : StreamReply.newBuilder().setIncomplete(true);
-        replica.bases().whole().forEach(base -> feed.addWholeBases(base.push().getId()));
-        return feed.putAllPartialBases(replica.bases().partial())
+        replica.bases().whole().forEach(base -> reply.addWholeBases(base.push().getId()));
+        return reply.putAllPartialBases(replica.bases().partial())
                 .setBusy(replica.host().logTurn().isBusy());
     }
 
     /** Throws unless this server has a replica whose stream the caller may take. */
-    HostedReplica feeder(FetchStream fetch) {
+    HostedReplica source(FetchStream fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
         checkOffset(fetch.getFrom());
@@ -153,20 +153,20 @@ public final class ReplicationServer {
     private static CompletableFuture<Reply> read(
             HostedReplica replica, FetchStream fetch, long arrivedMs, Executor executor, int maxBytes) {
         if (fetch.getFrom() >= replica.position()) {
-            return CompletableFuture.completedFuture(feed(replica, null, arrivedMs));
+            return CompletableFuture.completedFuture(chunkReply(replica, null, arrivedMs));
         }
         return replica.jobs()
                 .use(replica.activity(), executor, () -> replica.stream().readChunk(fetch.getFrom(), maxBytes))
-                .thenApply(chunk -> feed(replica, chunk, arrivedMs));
+                .thenApply(chunk -> chunkReply(replica, chunk, arrivedMs));
     }
 
-    static Reply feed(HostedReplica replica, @Nullable StreamChunk chunk, long arrivedMs) {
-        StreamReply.Builder feed = standing(replica, arrivedMs);
-        return reply(chunk == null ? feed : feed.setChunk(chunk.encoded()));
+    static Reply chunkReply(HostedReplica replica, @Nullable StreamChunk chunk, long arrivedMs) {
+        StreamReply.Builder reply = standing(replica, arrivedMs);
+        return reply(chunk == null ? reply : reply.setChunk(chunk.encoded()));
     }
 
     private static StreamReply.Builder standing(HostedReplica replica, long arrivedMs) {
-        StreamReply.Builder feed = StreamReply.newBuilder()
+        StreamReply.Builder reply = StreamReply.newBuilder()
                 .setFormat(StreamChunk.FORMAT)
                 .setPosition(replica.position())
                 .setExact(replica.exact())
@@ -175,7 +175,7 @@ public final class ReplicationServer {
                 .setServing(replica.view().serving())
                 .setIncomplete(!replica.stream().state().complete());
         Freshness freshness = replica.view().freshness();
-        return freshness.known() ? feed.setFreshMs(freshness.relativeTo(arrivedMs)) : feed;
+        return freshness.known() ? reply.setFreshMs(freshness.relativeTo(arrivedMs)) : reply;
     }
 
     public CompletableFuture<Reply> answer(FetchBase fetch) {
@@ -292,11 +292,11 @@ public final class ReplicationServer {
         return new TarnException(ErrorCode.UNAVAILABLE, "This server doesn't have " + what);
     }
 
-    private static Reply reply(StreamReply.Builder feed) {
-        return Reply.newBuilder().setStreamReply(feed).build();
+    private static Reply reply(StreamReply.Builder reply) {
+        return Reply.newBuilder().setStreamReply(reply).build();
     }
 
-    private static Reply reply(BaseReply feed) {
-        return Reply.newBuilder().setBaseReply(feed).build();
+    private static Reply reply(BaseReply reply) {
+        return Reply.newBuilder().setBaseReply(reply).build();
     }
 }

@@ -61,7 +61,7 @@ final class SharedPoll {
 
     private void watch(FetchStream fetch) {
         try {
-            Watch watch = new Watch(server.feeder(fetch), fetch);
+            Watch watch = new Watch(server.source(fetch), fetch);
             watch.replica.waiters().watch(watch);
             watches.add(watch);
             watch.run();
@@ -76,14 +76,14 @@ final class SharedPoll {
         for (int i = 0; i < replies.length; i++) {
             FetchStream fetch = poll.getStreams(i);
             try {
-                HostedReplica replica = server.feeder(fetch);
+                HostedReplica replica = server.source(fetch);
                 boolean due = fetch.getFrom() < replica.position() && room.get() > 0;
                 StreamChunk recent = due ? takeRecent(replica, fetch) : null;
                 if (due && recent == null) {
                     int place = i;
                     reads.add(read(replica, fetch).thenAccept(reply -> replies[place] = reply));
                 } else {
-                    replies[i] = ReplicationServer.feed(replica, recent, arrivedMs);
+                    replies[i] = ReplicationServer.chunkReply(replica, recent, arrivedMs);
                 }
             } catch (TarnException refusal) {
                 replies[i] = refusal(refusal);
@@ -115,7 +115,7 @@ final class SharedPoll {
                         return Optional.ofNullable(chunk);
                     }
                 })
-                .thenApply(chunk -> ReplicationServer.feed(replica, chunk.orElse(null), arrivedMs))
+                .thenApply(chunk -> ReplicationServer.chunkReply(replica, chunk.orElse(null), arrivedMs))
                 .exceptionally(SharedPoll::refusal);
     }
 

@@ -1,6 +1,6 @@
 package dev.tarn.server.replication;
 
-/** The times of the feed. They decide how soon a fault is routed around, and never what is applied. */
+/** The times of replication. They decide how soon a fault is routed around, and never what is applied. */
 public final class Timing {
     /** How long a source holds a poll when it has nothing new. */
     public static final int POLL_WAIT_MS = 700;

@@ -44,12 +44,12 @@ public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
     }
 
     private boolean isWitness(Answer peer) {
-        return peer.feed().getLost().getLoss() > replica.dataset().getLossesAccepted();
+        return peer.reply().getLost().getLoss() > replica.dataset().getLossesAccepted();
     }
 
     /** The log goes on in a later epoch or at a later time after a loss. A replica that has no such record is only stale, and may answer. */
     private boolean vouches(Answer peer) {
-        LostRecords lost = peer.feed().getLost();
+        LostRecords lost = peer.reply().getLost();
         return isWitness(peer)
                 && lost.getPosition() > 0
                 && replica.stream().state().epoch() <= lost.getEpoch()

@@ -27,21 +27,21 @@ public final class PeerSurvey {
     private final Map<String, CompletableFuture<Optional<Answer>>> asked = new HashMap<>();
 
     /** A peer's reply, with its freshness on this server's clock. */
-    public record Answer(String address, StreamReply feed, long freshAsOfMs) {
-        public static Answer of(Host host, String address, StreamReply feed, long sentMs) {
+    public record Answer(String address, StreamReply reply, long freshAsOfMs) {
+        public static Answer of(Host host, String address, StreamReply reply, long sentMs) {
             // The stream of an earlier release is of no use, though its bases are.
-            StreamReply usable = feed.getFormat() == StreamChunk.FORMAT && feed.getExact()
-                    ? feed
-                    : feed.toBuilder().setIncomplete(true).build();
-            return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
+            StreamReply usable = reply.getFormat() == StreamChunk.FORMAT && reply.getExact()
+                    ? reply
+                    : reply.toBuilder().setIncomplete(true).build();
+            return new Answer(address, usable, reply.hasFreshMs() ? sentMs + reply.getFreshMs() : Freshness.NEVER);
         }
 
         public Answer withoutChunk() {
-            return new Answer(address, feed.toBuilder().clearChunk().build(), freshAsOfMs);
+            return new Answer(address, reply.toBuilder().clearChunk().build(), freshAsOfMs);
         }
 
         public long position() {
-            return feed.getPosition();
+            return reply.getPosition();
         }
     }
 

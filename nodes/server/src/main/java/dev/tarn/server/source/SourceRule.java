@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  *
  * <p>Its bases come the same way, except that one which is late for its push takes the second step first.
  *
- * <p>Freshness starts only at the log and can only age on its way, so replicas that feed each other in a circle go
+ * <p>Freshness starts only at the log and can only age on its way, so replicas that follow each other in a circle go
  * stale, and one of them turns to the log. A wrong choice costs time and nothing else.
  */
 public record SourceRule(HostedReplica replica, PeerSurvey survey) {
@@ -114,8 +114,8 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     /** A peer that holds the base whole, or one in the region that has more of it than this position. */
     public CompletableFuture<Optional<Source>> donorOfBase(long pushId, long position) {
         List<String> neighbours = replica.peers().inRegion();
-        Predicate<Answer> hasMore = peer -> peer.feed().getWholeBasesList().contains(pushId)
-                || (neighbours.contains(peer.address()) && peer.feed().getPartialBasesOrDefault(pushId, 0) > position);
+        Predicate<Answer> hasMore = peer -> peer.reply().getWholeBasesList().contains(pushId)
+                || (neighbours.contains(peer.address()) && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
         // A follower leaves other regions to its leader, so that the base crosses to this one once.
         return (leader().isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
                 .thenApply(donor -> donor.map(Source.Donor::new));
@@ -130,7 +130,7 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     /** A serving peer that has no more than this replica, which is therefore as good as that peer. */
     public CompletableFuture<Optional<Answer>> servingEqual() {
         return survey.nearest(
-                replica.peers(), peer -> peer.feed().getServing() && peer.position() <= replica.position());
+                replica.peers(), peer -> peer.reply().getServing() && peer.position() <= replica.position());
     }
 
     private Optional<String> leader() {
@@ -144,7 +144,7 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     }
 
     private boolean lacksWrites(Answer peer) {
-        return peer.feed().getIncomplete() || peer.feed().getDoublings() > replica.doublings();
+        return peer.reply().getIncomplete() || peer.reply().getDoublings() > replica.doublings();
     }
 
     private boolean worthCopying(Answer peer) {
@@ -155,7 +155,7 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
             return true;
         }
         // Two that both make their way through the log gain nothing by taking turns to copy from each other.
-        return peer.feed().getServing()
+        return peer.reply().getServing()
                 && (!replica.view().serving()
                         || peer.freshAsOfMs() > replica.view().freshAsOfMs() + Timing.STALE_MS);
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 /**
  * All that a server's logic takes from the world, so that a simulation can supply it.
  *
- * @param live for the live feed and for control
+ * @param live for the live stream and for control
  * @param bulk for rebuilds and pushes; it has connections and threads of its own, so large frames delay nothing
  * @param slowWork for blocking jobs that take seconds: opening stores, sealing bases, compacting and scrubbing
  * @param unlimitedBudgets lets copies run as fast as they can, to show what the budgets prevent
@@ -67,7 +67,7 @@ public record Resources(
     /** A way to other nodes, and threads for short blocking jobs. */
     public record Lane(Transport transport, Executor work) {}
 
-    /** In bytes: a stream store's largest segment, and a chunk of the live feed and of a copy. */
+    /** In bytes: a stream store's largest segment, and a chunk of the live stream and of a copy. */
     public record Sizes(int segment, int liveChunk, int bulkChunk) {
         public static final Sizes DEFAULT = new Sizes(StreamStore.DEFAULT_SEGMENT_BYTES, 1 << 20, 2 << 20);
 
