@@ -172,7 +172,7 @@ class StoredReleasesIT {
                         "again.jsonl",
                         Stream.of(
                                 "{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'" + newId + "'}"));
-        cluster.tarn("write", "merged", again, "--add=visits", "--id=event");
+        cluster.tarn("write", "merged", again, "--add=visits", "--id=event", "--feed=" + newId, "--run=1");
         cluster.tarn("export", "merged", newId + ".jsonl");
         assertThat(cluster.dir.resolve(newId + ".jsonl")).content().contains("\"visits\":" + visits + ",");
     }

@@ -120,12 +120,8 @@ public final class InputFiles implements AutoCloseable {
         return bytes;
     }
 
-    /** Of the files' bytes in their order, and of the rules by which they are read, but not of their names. Refuses a pipe. */
+    /** Of the files' bytes in their order, and of the rules by which they are read, but not of their names. Not for a pipe. */
     public long fingerprint(String rules) {
-        if (paths.stream().anyMatch(InputFiles::isPipe)) {
-            throw new TarnException(
-                    ErrorCode.INVALID, "--feed needs files, since a pipe may give other rows next time");
-        }
         Hasher all = Hashing.murmur3_128()
                 .newHasher()
                 .putUnencodedChars(rules + Arrays.asList(options.quotes(), options.nulls(), options.nullItems()));
@@ -137,15 +133,6 @@ public final class InputFiles implements AutoCloseable {
                 throw InputSource.unreadable(file.path().toString(), e);
             }
         }
-        return all.hash().asLong();
-    }
-
-    /** Of the files' names and times, which tell a new file from an old one with the same bytes. */
-    public long stamp() {
-        Hasher all = Hashing.murmur3_128().newHasher();
-        found.forEach(file -> all.putUnencodedChars(
-                        file.path().toAbsolutePath().normalize().toString())
-                .putLong(file.modified().toMillis()));
         return all.hash().asLong();
     }
 
@@ -174,10 +161,6 @@ public final class InputFiles implements AutoCloseable {
                 pipe.equals(STANDARD_INPUT) && redirected.isFile()
                         ? redirected.lastModified()
                         : ManagementFactory.getRuntimeMXBean().getStartTime());
-    }
-
-    public boolean hasPipe() {
-        return paths.stream().anyMatch(InputFiles::isPipe);
     }
 
     public boolean canBeReadAgain() {
@@ -376,7 +359,7 @@ public final class InputFiles implements AutoCloseable {
         return all;
     }
 
-    private static boolean isPipe(Path path) {
+    public static boolean isPipe(Path path) {
         return path.equals(STANDARD_INPUT)
                 || (Files.exists(path) && !Files.isDirectory(path) && !Files.isRegularFile(path));
     }

@@ -6,6 +6,7 @@ import dev.tarn.client.Admin;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -129,6 +130,10 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Whether a sender must ask for its {@link FeedMarks} before it sends anything a second time. */
     public boolean mayLackMarks() {
+        return mayLackMarks(feed, generation);
+    }
+
+    static boolean mayLackMarks(FeedOrBuilder feed, long generation) {
         return feed.getTrust() != Feed.Trust.WHOLE && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0);
     }
 

@@ -16,6 +16,7 @@ import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.BackupRuns;
 import dev.tarn.protocol.MarkTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ public final class FeedRewind {
 
     /** Empty unless the backup has one set of marks for each partition of the stream. */
     public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> asSaved) {
-        List<KeptMarks> partitions = PassingInputs.align(asSaved);
+        List<KeptMarks> partitions = BackupRuns.align(asSaved);
         if (partitions.stream()
                         .map(kept -> kept.getPartition() % saved.getPartitions())
                         .distinct()

@@ -7,6 +7,7 @@ import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.TopicsRead;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class TopicReads {
             List<MarkTable> marks = List.of();
             for (int index = 0; index < dataset.getFeedsCount(); index++) {
                 Feed feed = dataset.getFeeds(index);
-                if (feed.getName().contains("@") && feed.getInputsCount() == 0) {
+                if (feed.getName().contains("@") && !FileRuns.isOfFiles(feed)) {
                     if (feed.getSource().isEmpty() || feed.getTrust() == Feed.Trust.LOST) {
                         return Optional.empty();
                     }

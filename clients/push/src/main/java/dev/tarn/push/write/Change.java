@@ -61,11 +61,6 @@ public record Change(
         return new Change(kind, key, write, bytes, other);
     }
 
-    /** The same, but it counts only if the log takes it before that time. */
-    public Change until(long timeMs) {
-        return new Change(kind, key, write.within(0, timeMs), bytes, id);
-    }
-
     public Write toWrite() {
         return id == null ? write : write.withId(id);
     }

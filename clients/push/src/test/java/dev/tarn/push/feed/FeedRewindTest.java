@@ -2,17 +2,12 @@ package dev.tarn.push.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.SavedWrites;
-import dev.tarn.protocol.rules.FeedRules;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,30 +42,6 @@ class FeedRewindTest {
         marks.addMarksBuilder().setEpoch(hasMark ? 3 : 2).addPosition(7);
 
         assertThat(rewind(feed, marks).lacksMarks(feed)).isEqualTo(lacksMarks);
-    }
-
-    @Test
-    @KnownBug(value = "S1110", failsWith = "the feeds to take back")
-    void anyNumberOfInputsMayPassDuringABackup() {
-        assertThat(acrossInputs(100)).isPresent();
-        assertThat(acrossInputs(200)).as("the feeds to take back").isPresent();
-    }
-
-    private static Optional<FeedRewind> acrossInputs(int count) {
-        return FeedRewind.of(
-                DatasetSpec.newBuilder().setPartitions(2).build(),
-                SavedWrites.getDefaultInstance(),
-                List.of(afterInputs(0, 1), afterInputs(1, count)));
-    }
-
-    private static KeptMarks afterInputs(int partition, int count) {
-        KeptMarks.Builder kept = KeptMarks.newBuilder().setPartition(partition);
-        kept.addFeedsBuilder()
-                .setName(FeedRules.UNNAMED + count)
-                .setEpoch(count)
-                .addAllInputs(LongStream.rangeClosed(1, count).boxed().toList());
-        kept.getMarksBuilder().addMarksBuilder().setEpoch(count).addPosition(0);
-        return kept.build();
     }
 
     private static FeedRewind rewind(Feed feed, Marks.Builder marks) {

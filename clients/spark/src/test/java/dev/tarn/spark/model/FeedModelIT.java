@@ -98,7 +98,7 @@ class FeedModelIT {
                         .getOrCreate()) {
             spark.sparkContext().setLogLevel("OFF");
             topic = kafka;
-            files = List.of(new FileSource(site, fork(), 10, true), new FileSource(site, fork(), 20, false));
+            files = List.of(new FileSource(site, fork(), 10, "hourly"), new FileSource(site, fork(), 20, "daily"));
             sources = List.of(topic, files.get(0), files.get(1), new QuerySource(site, fork(), 30, spark));
             startCluster();
             createDataset();

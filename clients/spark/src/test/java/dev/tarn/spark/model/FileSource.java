@@ -10,20 +10,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** For {@code tarn write}, with or without {@code --feed}. */
+/** For {@code tarn write}. */
 final class FileSource implements Source {
     private final Site site;
     private final Random random;
     private final int firstKey;
-    private final boolean named;
+    private final String feed;
     private final List<String> commands = new ArrayList<>();
     private int finished;
 
-    FileSource(Site site, Random random, int firstKey, boolean named) {
+    FileSource(Site site, Random random, int firstKey, String feed) {
         this.site = site;
         this.random = random;
         this.firstKey = firstKey;
-        this.named = named;
+        this.feed = feed;
     }
 
     @Override
@@ -43,8 +43,9 @@ final class FileSource implements Source {
         return true;
     }
 
+    /** A loss may have taken rows of the last few runs. */
     void repeatLast() {
-        finished = commands.size() - 1;
+        finished = Math.max(0, commands.size() - 3);
     }
 
     @Override
@@ -59,7 +60,8 @@ final class FileSource implements Source {
                 file,
                 Iterables.concat(
                         List.of("id,n,gone"), Lists.transform(site.draw(random, firstKey, count), Site.Event::csv)));
-        String command = "write NAME --add n --delete-if gone " + file + (named ? " --feed hourly" : "");
+        String command =
+                "write NAME --add n --delete-if gone " + file + " --feed " + feed + " --run " + commands.size();
         commands.add(command);
         return command;
     }

@@ -67,6 +67,9 @@ public final class FormatGate {
      */
     private static Optional<String> needOfNewestFormat(Command command) {
         return switch (command.getActionCase()) {
+            case PUT_FEED ->
+                Optional.of("A feed's run number")
+                        .filter(unused -> command.getPutFeed().getAfter().hasRun());
             default -> Optional.empty();
         };
     }

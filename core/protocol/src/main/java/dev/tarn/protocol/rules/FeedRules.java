@@ -22,7 +22,7 @@ public final class FeedRules {
     public static final int MOST_FEEDS = 256;
     /** Of the name of a Spark query's feed. */
     public static final String SPARK_PREFIX = "spark-";
-    /** Begins the names that {@code tarn write} makes up for its inputs. */
+    /** Begins the names that release 0.5.0 made up for inputs without {@code --feed}. */
     public static final String UNNAMED = "unnamed:";
 
     private static final int MOST_FEED_BYTES = 64 << 10;

@@ -28,7 +28,7 @@ class AwkwardRestoresIT extends FedDataset {
         Path cut = Files.write(dir.resolve("cut.backup"), Arrays.copyOf(whole, whole.length - 20));
 
         refusal("restore NAME --confirm " + cut);
-        tarn(add("second"));
+        tarn(add(2));
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             List<PushJob> running = new ArrayList<>();
             assertThatThrownBy(() -> {
@@ -41,7 +41,7 @@ class AwkwardRestoresIT extends FedDataset {
             assertThat(refusal("restore NAME --confirm " + backup)).contains("running or held");
             running.forEach(job -> TarnClient.await(job.abort("To make room")));
         }
-        tarn(add("third"));
+        tarn(add(3));
         assertThat(rows()).containsExactly("1=3");
 
         tarn("restore NAME --confirm " + backup);
@@ -51,10 +51,10 @@ class AwkwardRestoresIT extends FedDataset {
     @Test
     void aPushedBackupDropsNoLaterPatchUnasked() throws Exception {
         create("patched-backup", "");
-        tarn(add("first"));
+        tarn(add(1));
         String before = cut();
         String ofPatch = cut();
-        tarn(add("second"));
+        tarn(add(2));
         Path backup = dir.resolve("rows.backup");
         tarn("export NAME " + backup);
         tarn("push NAME --patch " + file("patch.csv", "id,n\n2,7\n") + " --confirm=missing-column@"
@@ -70,7 +70,7 @@ class AwkwardRestoresIT extends FedDataset {
     @Test
     void aBackupIsRestoredAfterAnAbortedCanaryOfIt() throws Exception {
         create("tried-source", "--ttl 1d");
-        tarn(add("first"));
+        tarn(add(1));
         Path backup = dir.resolve("rows.backup");
         tarn("export NAME " + backup);
         create("tried", "--ttl 1d");
@@ -92,7 +92,7 @@ class AwkwardRestoresIT extends FedDataset {
 
         assertThat(cluster.run("dataset", "restore", saved.toString()).stderr()).contains("--home REGION");
         tarn("dataset restore " + saved);
-        tarn(add("first"));
+        tarn(add(1));
     }
 
     @Test
@@ -112,7 +112,7 @@ class AwkwardRestoresIT extends FedDataset {
     @KnownBug(value = "H1275", failsWith = "--leave-feeds")
     void aGrownDatasetsBackupTakesRunningFeedsBack() throws Exception {
         create("grown-fed", "--retire-after 2s");
-        tarn(add("first"));
+        tarn(add(1));
         tarn("dataset grow NAME --partitions 4");
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             TarnClient.await(client.admin()
@@ -124,7 +124,7 @@ class AwkwardRestoresIT extends FedDataset {
         for (int part = 1; part <= 4; part++) {
             Path file = dir.resolve("rows-" + part + "-of-4.backup");
             tarn("export NAME " + file + " --part " + part + "/4 --of-version " + version);
-            tarn(add("after-" + part));
+            tarn(add(1 + part));
             parts.append(' ').append(file);
         }
 
@@ -138,23 +138,23 @@ class AwkwardRestoresIT extends FedDataset {
                 "{'type':'record','name':'R','fields':[{'name':'id','type':'long'},{'name':'f','type':'float'}]}";
         tarn("dataset create NAME --key id --partitions 1 --schema " + file("schema", schema.replace('\'', '"')));
         Path backup = dir.resolve("sum.backup");
-        tarn("write NAME --add f " + file("up.csv", "id,f\n1,16777216\n1,1\n"));
+        tarn("write NAME --add f --feed f --run 1 " + file("up.csv", "id,f\n1,16777216\n1,1\n"));
         tarn("export NAME " + backup);
         tarn("restore NAME --confirm " + backup);
-        tarn("write NAME --add f " + file("down.csv", "id,f\n1,-16777216\n"));
+        tarn("write NAME --add f --feed f --run 2 " + file("down.csv", "id,f\n1,-16777216\n"));
 
         assertThat(rows()).containsExactly("{'id':1,'f':1.0}");
     }
 
     private String backUp(String dataset) throws Exception {
         create(dataset, "");
-        tarn(add("first"));
+        tarn(add(1));
         String backup = dir.resolve("rows.backup").toString();
         tarn("export NAME " + backup);
         return backup;
     }
 
-    private String add(String run) throws Exception {
+    private String add(int run) throws Exception {
         return "write NAME " + file("hour.csv", "id,n\n1,1\n") + " --add n --feed hourly --run " + run;
     }
 

@@ -248,7 +248,7 @@ class BackupIT {
     @Test
     void feedsThatAFailedRestoreSetBackCountNothingTwice() throws IOException {
         create("halfway", schema(ID, A));
-        cluster.tarn("write", "halfway", file("first.jsonl", "{'id':'k','a':1}"), "--feed=f");
+        cluster.tarn("write", "halfway", file("first.jsonl", "{'id':'k','a':1}"), "--feed=f", "--run=1");
         cluster.tarn("export", "halfway", path("first.backup"));
         // This is the first step of a restore.
         try (InputFiles files = InputFiles.find(List.of(dir.resolve("first.backup")))) {
@@ -259,7 +259,7 @@ class BackupIT {
                             dataset.getSpec(), files.exported().orElseThrow().getWrites(), marks)
                     .orElseThrow();
             PausedFeeds overtaken = rewind.pause(client, dataset);
-            cluster.tarn("write", "halfway", file("late.jsonl", "{'id':'late','a':1}"), "--feed=late");
+            cluster.tarn("write", "halfway", file("late.jsonl", "{'id':'late','a':1}"), "--feed=late", "--run=1");
             assertThatThrownBy(() -> overtaken.requireAllOf(
                             TarnClient.await(client.admin().describe("halfway"))))
                     .hasMessageContaining("feed late");
@@ -269,7 +269,7 @@ class BackupIT {
         cluster.tarn("export", "halfway", path("second.backup"));
 
         assertThat(List.of(
-                        cluster.run("write", "halfway", file("next.jsonl", "{'id':'k','a':2}"), "--feed=f")
+                        cluster.run("write", "halfway", file("next.jsonl", "{'id':'k','a':2}"), "--feed=f", "--run=2")
                                 .stderr(),
                         cluster.run("restore", "halfway", path("second.backup"), "--confirm", "--leave-feeds")
                                 .stderr(),

@@ -64,16 +64,16 @@ class BackupIdsIT {
         for (String name : List.of("inputs", "inputs-copy")) {
             cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1", "--schema", SCHEMA);
         }
-        for (String run : List.of("first", "second")) {
+        for (String run : List.of("1", "2")) {
             String backup = dir.resolve(run + ".backup").toString();
             cluster.tarn("write", "inputs", input, "--add=n", "--feed=hourly", "--run", run);
             cluster.tarn("export", "inputs", backup);
             cluster.tarn("push", "inputs-copy", backup);
         }
 
-        assertThat(cluster.run("write", "inputs-copy", input, "--add=n", "--feed=hourly", "--run=second")
+        assertThat(cluster.run("write", "inputs-copy", input, "--add=n", "--feed=hourly", "--run=2")
                         .stderr())
-                .contains("has had this input before");
+                .contains("could count twice");
     }
 
     @Test

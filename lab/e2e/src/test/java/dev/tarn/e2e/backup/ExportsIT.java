@@ -77,7 +77,7 @@ class ExportsIT {
         String name = create("grown-parts");
         String[] keys = IntStream.range(0, 20).mapToObj(i -> "k" + i).toArray(String[]::new);
         cluster.tarn("push", name, file(1, keys));
-        cluster.tarn("write", name, file(2, keys), "--feed=hourly");
+        cluster.tarn("write", name, file(2, keys), "--feed=hourly", "--run=1");
         String first = export(name, "one.backup", "--part=1/2", "--of-version=1");
         cluster.tarn("dataset", "set", name, "--retire-after=1s");
         cluster.tarn("dataset", "grow", name, "--partitions=4");

@@ -108,15 +108,15 @@ class RemadeDatasetsIT extends FedDataset {
     void aRerunIsNotSkippedAfterARestoreThatLeftTheFeeds() throws Exception {
         create("feeds-left", "");
         Path backup = dir.resolve("all.backup");
-        tarn(adding(100));
+        tarn(adding(1, 100));
         tarn("export NAME " + backup);
-        String write = adding(5);
+        String write = adding(2, 5);
         tarn(write);
         tarn("restore NAME --confirm --leave-feeds " + backup);
 
-        assertThat(refusal(write)).contains("--confirm=repeated-input");
-        tarn(write + " --confirm=repeated-input");
-        tarn(write);
+        assertThat(refusal(write)).contains("--feed hourly-backfill --run 2");
+        tarn(write.replace("hourly", "hourly-backfill"));
+        tarn(write.replace("hourly", "hourly-backfill"));
         assertThat(rows()).containsExactly("1=105");
     }
 
@@ -124,19 +124,20 @@ class RemadeDatasetsIT extends FedDataset {
     void aFeedThatTheDatasetHasAlreadyLearnsOfAPushedBackupsInput() throws Exception {
         create("same-feed", "");
         Path backup = dir.resolve("all.backup");
-        String write = adding(5);
+        String write = adding(2, 5);
         tarn(write);
         tarn("export NAME " + backup);
         create("same-feed-anew", "");
-        tarn(adding(100));
+        tarn(adding(1, 100));
         tarn("restore NAME --confirm --leave-feeds " + backup);
 
-        assertThat(refusal(write)).contains("has had this input");
+        assertThat(refusal(write)).contains("could count twice");
         assertThat(rows()).containsExactly("1=5");
     }
 
-    private String adding(int amount) throws IOException {
-        return "write NAME --add n --feed hourly " + file(amount + ".csv", "id,n\n1," + amount + "\n");
+    private String adding(int run, int amount) throws IOException {
+        return "write NAME --add n --feed hourly --run " + run + " "
+                + file(amount + ".csv", "id,n\n1," + amount + "\n");
     }
 
     private void deleteGroups() throws Exception {

@@ -23,13 +23,13 @@ class RepeatedRestoreIT {
         for (String name : List.of("twice", "twice-copy")) {
             cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1", "--schema", SCHEMA);
         }
-        cluster.tarn("write", "twice", input, "--add=n");
+        cluster.tarn("write", "twice", input, "--add=n", "--feed=hourly", "--run=1");
         cluster.tarn("export", "twice", backup);
         cluster.tarn("push", "twice-copy", backup);
 
         cluster.tarn("restore", "twice-copy", backup, "--confirm");
 
-        var rerun = cluster.run("write", "twice-copy", input, "--add=n");
+        var rerun = cluster.run("write", "twice-copy", input, "--add=n", "--feed=hourly", "--run=1");
         assertThat(Exports.rows(cluster, "twice-copy")).as("after %s", rerun).containsExactly("{'id':'k','n':1}");
     }
 }

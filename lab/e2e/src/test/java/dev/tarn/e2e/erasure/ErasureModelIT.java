@@ -139,7 +139,7 @@ class ErasureModelIT {
             case WRITE -> load(someKeys(), "write");
             case ADD -> {
                 List<String> keys = someKeys();
-                cluster.tarn("write", "members", file(keys), "--add=n");
+                cluster.tarn("write", "members", file(keys), "--add=n", "--feed=sums", "--run=" + stamp);
                 keys.forEach(key -> rows.merge(key, stamp, Long::sum));
             }
             case EXPORT -> export(pick(List.of("backup", "avro", "jsonl")));

@@ -141,7 +141,8 @@ class OutagesIT {
                 "ordered",
                 Files.writeString(dir.resolve("fed.jsonl"), "{\"id\": 1, \"at\": 1}")
                         .toString(),
-                "--feed=hours");
+                "--feed=hours",
+                "--run=1");
         await(client.admin().describe("ordered"));
         whilePaused(
                 node -> node.role() == Role.CONTROLLER,

@@ -25,7 +25,7 @@ class LateTombstonesIT extends FedDataset {
     private static final String CONFIRM = " --confirm=tombstone-times";
 
     @ParameterizedTest
-    @CsvSource({"push, --as-of now", "push, --as-of now --patch", "write, --feed other"})
+    @CsvSource({"push, --as-of now", "push, --as-of now --patch", "write, --feed other --run 1"})
     void aLateTombstoneDeletesNoRowFromElsewhereUnasked(String command, String options) throws Exception {
         feedARow("tomb-" + options.length());
         tarn(command + " NAME " + madeAgain() + " " + options);
@@ -61,7 +61,7 @@ class LateTombstonesIT extends FedDataset {
         tarn("restore NAME --confirm " + backup);
         tarn(ingest(""));
         tarn("feeds NAME --forget " + tarn("feeds NAME").at("/feeds/0/name").asText());
-        tarn("write NAME --add n " + file("add.csv", "id,n\n2,1\n"));
+        tarn("write NAME --add n --feed sums --run 1 " + file("add.csv", "id,n\n2,1\n"));
         tarn(ingest("--replay-from 0"));
         assertThat(rows()).containsExactly("2=1");
 

@@ -87,14 +87,20 @@ class MergingFeedsIT {
                 b,2020-01-01T00:00:00Z,1,50,
                 c,NOW,1,2,"[9,10]"
                 """.replace("NOW", now));
-        String write =
-                "write %s %s --add views --append recent --keep-last 3 --id event --at time".formatted(name, events);
+        String write = "write %s %s --add views --append recent --keep-last 3 --id event --at time --feed f --run 1"
+                .formatted(name, events);
         assertThat(cluster.tarn(write.split(" ")).get("rows").asInt()).isEqualTo(4);
         cluster.tarn(write.split(" "));
         assertThat(cluster.run((write + " --delete-if gone").split(" ")).stderr())
-                .contains("--id is refused", "Nothing was saved");
+                .contains("Nothing was saved");
         cluster.tarn(
-                "write", name, file("gone.csv", "id,views,gone\n2,,true\n"), "--add", "views", "--delete-if", "gone");
+                "write",
+                name,
+                file("gone.csv", "id,views,gone\n2,,true\n"),
+                "--add=views",
+                "--delete-if=gone",
+                "--feed=f",
+                "--run=2");
         assertRows("{'id':1,'views':103,'recent':[8,9,10],'seen':null}");
     }
 
@@ -151,7 +157,14 @@ class MergingFeedsIT {
         cluster.tarn("push", name, export, "--as-of", cluster.cut(name));
         String events = "id,views,time\n" + ("1,1," + Instant.now().plusSeconds(60) + "\n").repeat(5_000)
                 + "1,1,2020-01-01T00:00:00Z\n";
-        assertThat(cluster.run("write", name, file("late.csv", events), "--add", "views", "--at", "time")
+        assertThat(cluster.run(
+                                "write",
+                                name,
+                                file("late.csv", events),
+                                "--add=views",
+                                "--at=time",
+                                "--feed=f",
+                                "--run=1")
                         .stderr())
                 .contains("line 5002", "Nothing was saved");
         assertRows("{'id':1,'views':1,'recent':null,'seen':null}");
@@ -244,8 +257,9 @@ class MergingFeedsIT {
         create("merge-named");
         String monday = file("monday.csv", "id,views\n" + "0,1\n1,1\n".repeat(50_000));
         String tuesday = file("tuesday.csv", "id,views\n0,1\n");
-        Function<String, String[]> write =
-                file -> new String[] {"write", name, file, "--add", "views", "--feed", "daily"};
+        Function<String, String[]> write = file -> new String[] {
+            "write", name, file, "--add=views", "--feed=daily", file.equals(monday) ? "--run=1" : "--run=2"
+        };
         Process first = start(write.apply(monday));
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             await().atMost(PATIENCE)
@@ -257,9 +271,9 @@ class MergingFeedsIT {
         cluster.tarn(write.apply(monday));
         cluster.tarn(write.apply(tuesday));
         cluster.tarn(write.apply(tuesday));
-        assertThat(cluster.run(write.apply(monday)).stderr()).contains("has had this input", "Nothing was saved");
+        assertThat(cluster.run(write.apply(monday)).stderr()).contains("has had run 2", "Nothing was saved");
         assertThat(cluster.runWithInput("id,views\n0,1\n", write.apply("-")).stderr())
-                .contains("needs files");
+                .contains("must come from a file");
         assertRows(
                 "{'id':0,'views':50001,'recent':null,'seen':null}", "{'id':1,'views':50000,'recent':null,'seen':null}");
         assertThat(cluster.tarn("explain", name, "0").at("/counts/applied").asInt())

@@ -143,7 +143,7 @@ class ResumedFeedsIT {
     @Test
     void feedsWhoseMarksAreLostStopUntilARestoreOrAReplay() throws Exception {
         createFed("marks-lost", 1);
-        String[] write = write(file("hour.csv", "id,n\n1,1\n"));
+        String[] write = write(1, file("hour.csv", "id,n\n1,1\n"));
         send(0, 2);
         cluster.tarn(ingest());
         cluster.tarn(write);
@@ -161,7 +161,7 @@ class ResumedFeedsIT {
         loseMarks();
         send(0, 1);
         cluster.tarn(ingest("--replay-from=3"));
-        cluster.tarn(write(file("next.csv", "id,n\n1,10\n")));
+        cluster.tarn(write(2, file("next.csv", "id,n\n1,10\n")));
         assertSums(4, 11);
     }
 
@@ -172,7 +172,7 @@ class ResumedFeedsIT {
         name = "placed";
         cluster.tarn("dataset", "create", name, "--key=part,id", "--partitions=2", "--schema", schema);
         String input = file("hour.csv", "part,id,n\n0,0,1\n");
-        cluster.tarn(write(input));
+        cluster.tarn(write(1, input));
         cluster.tarn("export", name, backup);
 
         name = "placed-anew";
@@ -180,8 +180,8 @@ class ResumedFeedsIT {
                 "dataset", "create", name, "--key=part,id", "--place-by=part", "--partitions=2", "--schema", schema);
         assertThat(cluster.run("restore", name, backup).stderr()).contains("--place-by");
         cluster.tarn("push", name, backup);
-        assertThat(cluster.run(write(input)).stderr()).contains("could count twice");
-        cluster.tarn(write(file("next.csv", "part,id,n\n0,0,10\n")));
+        assertThat(cluster.run(write(1, input)).stderr()).contains("could count twice");
+        cluster.tarn(write(2, file("next.csv", "part,id,n\n0,0,10\n")));
         assertSums(11);
     }
 
@@ -192,7 +192,7 @@ class ResumedFeedsIT {
         int rows = 100_000;
         // Each line ends where a reader's buffer may.
         String text = "id,n\n0,00000001\n" + "0,00001\n".repeat(rows - 1);
-        String[] write = write(file("hour.csv", text));
+        String[] write = write(1, file("hour.csv", text));
         cluster.tarn("dataset", "quota", name, "--write-bytes-per-second=100000");
         Process first = cluster.command(write)
                 .redirectOutput(Redirect.DISCARD)
@@ -239,8 +239,8 @@ class ResumedFeedsIT {
         return ObjectArrays.concat(command, options, String.class);
     }
 
-    private String[] write(String file) {
-        return new String[] {"write", name, file, "--add=n", "--feed=hourly"};
+    private String[] write(int run, String file) {
+        return new String[] {"write", name, file, "--add=n", "--feed=hourly", "--run=" + run};
     }
 
     private void move(int partition, long offset) throws Exception {

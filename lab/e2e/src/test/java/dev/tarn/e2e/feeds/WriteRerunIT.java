@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.e2e.support.Exports;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
@@ -25,27 +26,41 @@ class WriteRerunIT {
             {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"},
               {"name": "recent", "type": ["null", {"type": "array", "items": "long"}]}]}""";
     private static final int ROWS = 29;
+    private static final int ROWS_BETWEEN = 5_000;
     private static final Duration PACE = Duration.ofMillis(500);
 
     private final TestCluster cluster = TestCluster.shared();
 
-    /** The log comes back after the first rows have timed out, and before the last would. */
+    /** The log comes back after a pipe's first rows have timed out, and before its last would. A file that appends runs beside it. */
     @Test
-    void aSecondRunAfterATimeoutKeepsTheOrderOfAKeysRows(@TempDir Path dir) throws Exception {
+    void noRowOvertakesOneThatTimedOutAndASecondRunKeepsTheOrder(@TempDir Path dir) throws Exception {
         String schema = Files.writeString(dir.resolve("schema"), SCHEMA).toString();
-        cluster.tarn("dataset", "create", "rerun", "--key", "id", "--partitions", "1", "--schema", schema);
-        String[] write = "write rerun - --append recent --keep-last 100 --id event".split(" ");
+        for (String name : List.of("rerun", "rerun-piped")) {
+            cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "1", "--schema", schema);
+        }
+        String rows = IntStream.range(0, ROWS)
+                .mapToObj(n -> "1," + n + "\n" + "2,0\n".repeat(ROWS_BETWEEN))
+                .collect(joining("", "id,recent\n", ""));
+        String[] append = ("write rerun " + Files.writeString(dir.resolve("rows.csv"), rows)
+                        + " --append recent --keep-last 100 --feed items --run 1")
+                .split(" ");
+        cluster.tarn("dataset", "quota", "rerun", "--write-bytes-per-second=100000");
         List<LocalNode> logs = cluster.config().nodes(Role.LOG).stream()
                 .map(node -> cluster.local().node(node.name()))
                 .toList();
 
-        Process first = cluster.command(write)
+        Process piped = cluster.command("write", "rerun-piped", "-")
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(dir.resolve("errors").toFile())
                 .start();
-        try (PrintStream pipe = new PrintStream(first.getOutputStream(), true, UTF_8)) {
+        Process appending = cluster.command(append)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        try (PrintStream pipe = new PrintStream(piped.getOutputStream(), true, UTF_8)) {
             pipe.print(row(0));
-            awaitItems(1);
+            awaitText("rerun-piped", 0, "[0]");
+            awaitText("rerun", 1, "[0");
             cluster.local().kill(logs);
             for (int n = 1; n < ROWS; n++) {
                 pipe.print(row(n));
@@ -53,24 +68,29 @@ class WriteRerunIT {
             }
         }
         cluster.local().up();
-        assertThat(first.waitFor()).isEqualTo(1);
+        assertThat(piped.waitFor()).isEqualTo(1);
         assertThat(dir.resolve("errors")).content(UTF_8).contains("The first row was saved");
+        assertThat(appending.waitFor()).isEqualTo(1);
 
-        String all = IntStream.range(0, ROWS).mapToObj(WriteRerunIT::row).collect(joining());
-        assertThat(cluster.runWithInput(all, write).exitCode()).isZero();
-        awaitItems(ROWS);
+        cluster.tarn("dataset", "quota", "rerun", "--write-bytes-per-second=0");
+        cluster.tarn(append);
+        awaitText("rerun", 1, IntStream.range(0, ROWS).mapToObj(String::valueOf).collect(joining(",", "[", "]")));
+        List<String> saved = Exports.rows(cluster, "rerun-piped");
+        assertThat(saved)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, saved.size())
+                        .mapToObj(n -> row(n).strip().replace('"', '\''))
+                        .toList());
     }
 
     private static String row(int n) {
-        return "{\"event\": \"e" + n + "\", \"id\": 1, \"recent\": " + n + "}\n";
+        return "{\"id\":" + n + ",\"recent\":[" + n + "]}\n";
     }
 
-    private void awaitItems(int count) {
-        String items = IntStream.range(0, count).mapToObj(String::valueOf).collect(joining(",", "[", "]"));
+    private void awaitText(String name, int key, String text) {
         await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(() -> assertThat(cluster.run("get", "rerun", "1", "--json")
+                .untilAsserted(() -> assertThat(cluster.run("get", name, String.valueOf(key), "--json")
                                 .stdout()
                                 .replaceAll("\\s", ""))
-                        .contains(items));
+                        .contains(text));
     }
 }

@@ -57,7 +57,7 @@ class OpenLoadsIT extends FedDataset {
     void feedsGoOnAfterAKilledRestore() throws Exception {
         create("killed-restore", "");
         Path backup = dir.resolve("all.backup");
-        tarn("write NAME --feed hourly " + row(1));
+        tarn("write NAME --feed hourly --run 1 " + row(1));
         tarn("export NAME " + backup);
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             Process restore =
@@ -74,7 +74,7 @@ class OpenLoadsIT extends FedDataset {
             }
         }
 
-        tarn("write NAME --feed hourly " + row(2));
+        tarn("write NAME --feed hourly --run 2 " + row(2));
     }
 
     private String row(int n) throws Exception {

@@ -6,16 +6,20 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExplainIT {
     private TestCluster cluster = TestCluster.sharedOneRegion();
 
     @Test
-    void eachWriteIsListedWithWhatBecameOfIt() {
+    void eachWriteIsListedWithWhatBecameOfIt(@TempDir Path dir) throws IOException {
         // A canary needs another region.
         cluster = TestCluster.shared();
         run("", "dataset create told --key id --partitions 2 --order-by seen");
@@ -27,10 +31,10 @@ class ExplainIT {
         Instant began = Instant.now().minusSeconds(60);
         run("{'id':1,'seen':4,'views':0}\n{'id':2,'seen':6,'views':8}\n{'id':2,'seen':7,'views':9}", "write told -");
         String event = "{'id':1,'views':2,'event':'a','time':'" + Instant.now() + "'}\n";
-        run(
-                event + event + "{'id':1,'views':50,'event':'b','time':'2020-01-01T00:00:00Z'}\n"
-                        + event.replace("'id':1", "'id':2"),
-                "write told - --add views --id event --at time");
+        String events = event + event + "{'id':1,'views':50,'event':'b','time':'2020-01-01T00:00:00Z'}\n"
+                + event.replace("'id':1", "'id':2");
+        Path file = Files.writeString(dir.resolve("events.jsonl"), events.replace('\'', '"'));
+        run("", "write told " + file + " --add views --id event --at time --feed events --run 1");
 
         JsonNode first = explain("told 1", found -> found.get("writes").size() == 4);
         assertThat(first.at("/value/views").asInt()).isEqualTo(102);

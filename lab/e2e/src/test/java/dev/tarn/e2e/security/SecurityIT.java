@@ -153,7 +153,7 @@ class SecurityIT {
                 .toString();
         String backup = dir.resolve("fed.backup").toString();
         cluster.tarn("dataset", "create", "ads.fed", "--key=id", "--partitions=1");
-        cluster.tarn("write", "ads.fed", rows, "--feed=rows");
+        cluster.tarn("write", "ads.fed", rows, "--feed=rows", "--run=1");
         cluster.tarn("export", "ads.fed", backup);
         try (TarnClient owner = connect("owner")) {
             var feeds = owner.admin().describe("ads.fed").join().getFeedsList();

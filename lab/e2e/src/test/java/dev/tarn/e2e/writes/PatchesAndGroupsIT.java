@@ -200,11 +200,11 @@ class PatchesAndGroupsIT {
             cluster.tarn("push", name, file("{'id':1,'n':1}"));
         }
         cluster.tarn("group", "create", "shop", "buyers", "goods");
-        cluster.tarn("write", "goods", file("{'id':1,'n':10}"), "--add=n", "--feed=sales");
+        cluster.tarn("write", "goods", file("{'id':1,'n':10}"), "--add=n", "--feed=sales", "--run=1");
         String buyers = backUp("buyers");
         String goods = backUp("goods");
         String since = file("{'id':1,'n':100}");
-        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
+        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales", "--run=2");
         cluster.tarn("push", "buyers", file("{'id':1,'n':2}"), "--hold");
         long bad = cluster.tarn("activate", "shop").get("version").asLong();
 
@@ -220,7 +220,7 @@ class PatchesAndGroupsIT {
 
         String both = "{'gets':[{'dataset':'buyers','keys':[1]},{'dataset':'goods','keys':[1]}]}";
         assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "11");
-        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
+        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales", "--run=2");
         await().atMost(PATIENCE)
                 .untilAsserted(() ->
                         assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "111"));

@@ -1,7 +1,5 @@
 package dev.tarn.cli.restore;
 
-import dev.tarn.cli.write.FileFeed;
-import dev.tarn.cli.write.UnnamedInput;
 import dev.tarn.client.Admin;
 import dev.tarn.input.BackupFile;
 import dev.tarn.proto.ClusterState;
@@ -12,11 +10,14 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
+import dev.tarn.push.feed.FileRun;
+import dev.tarn.push.feed.Replays;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -71,11 +72,6 @@ public final class BackupFeeds {
         return feeds.stream().anyMatch(feed -> !feed.getName().isEmpty() && !FeedRules.isUnnamed(feed));
     }
 
-    private static List<Long> inputsOf(Dataset dataset, String feed) {
-        int index = FeedRules.indexOf(dataset, feed);
-        return index < 0 ? List.of() : dataset.getFeeds(index).getInputsList();
-    }
-
     private static List<Integer> placement(DatasetSpec spec) {
         return List.of(
                 spec.getPartitions(),
@@ -87,24 +83,17 @@ public final class BackupFeeds {
      * refused. A topic's consumer group and Spark's checkpoint notice another dataset by themselves. Blocks.
      */
     public static void noteInputs(Admin admin, Dataset dataset, Collection<Feed> saved) {
-        UnnamedInput.noteAll(admin, dataset, saved);
+        List<Long> replays = Replays.of(saved.toArray(Feed[]::new));
+        if (!replays.isEmpty()) {
+            var _ = FeedEpoch.open(
+                    admin,
+                    dataset,
+                    Replays.OF_BACKUP,
+                    feed -> feed.clearEarlierReplays().addAllEarlierReplays(replays));
+        }
         for (Feed then : saved) {
-            if (!FeedRules.isUnnamed(then) && !inputsOf(dataset, then.getName()).containsAll(then.getInputsList())) {
-                var _ = FeedEpoch.open(admin, dataset, then.getName(), feed -> {
-                    if (feed.getInputsCount() == 0) {
-                        feed.addAllInputs(then.getInputsList())
-                                .setInputDetail(then.getInputDetail())
-                                .setUnfinished(then.getUnfinished())
-                                .setTrust(Feed.Trust.LOST);
-                    } else {
-                        List<Long> own = List.copyOf(feed.getInputsList());
-                        feed.clearInputs()
-                                .addAllInputs(then.getInputsList().stream()
-                                        .filter(input -> !own.contains(input))
-                                        .toList())
-                                .addAllInputs(own.subList(Math.max(0, own.size() - FileFeed.INPUTS_KEPT), own.size()));
-                    }
-                });
+            if (FileRuns.isOfFiles(then)) {
+                var _ = FeedEpoch.open(admin, dataset, then.getName(), feed -> FileRun.noteWithoutMarks(feed, then));
             }
         }
     }

@@ -22,6 +22,7 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.rules.AbandonedSchemas;
@@ -36,7 +37,6 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.server.layer.RestoredKeys;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -185,8 +185,7 @@ public final class BackupRows {
             }
             key.getMarks()
                     .getFeedsList()
-                    .forEach(feed -> feeds.merge(
-                            feed.getName(), feed, BinaryOperator.maxBy(Comparator.comparingLong(Feed::getEpoch))));
+                    .forEach(feed -> feeds.merge(feed.getName(), feed, BinaryOperator.maxBy(FileRuns.BY_PROGRESS)));
             if (key.hasMarks()) {
                 queries.add(key.getMarks());
             }

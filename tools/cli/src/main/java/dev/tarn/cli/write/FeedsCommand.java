@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "feeds", description = "List the topics, Spark queries and named inputs that have fed a dataset.")
+@Command(name = "feeds", description = "List the topics, Spark queries and feeds of files that have fed a dataset.")
 public final class FeedsCommand extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The dataset.")
     String name;
@@ -36,12 +36,15 @@ public final class FeedsCommand extends Subcommand {
             if (forget != null) {
                 forget(client, forget);
             }
-            Listing feeds = new Listing("feeds", "name", "epoch", "replay_from", "unfinished", "marks_lost");
+            Listing feeds = new Listing("feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost");
             for (Feed feed : await(client.admin().describe(name)).getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
                     ObjectNode row = Output.object()
                             .put("name", feed.getName())
                             .put("epoch", feed.getEpoch())
+                            .put(
+                                    "run",
+                                    feed.hasRun() ? Long.valueOf(feed.getRun().getNumber()) : null)
                             .put("unfinished", feed.getUnfinished())
                             .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);

@@ -1,98 +1,70 @@
 package dev.tarn.cli.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.client.Admin;
-import dev.tarn.input.InputFiles;
+import com.google.common.primitives.Longs;
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.MarkRecords;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
-import dev.tarn.proto.FeedOrBuilder;
-import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
 import dev.tarn.push.feed.FeedMarks;
+import dev.tarn.push.feed.FileRun;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** Marks an input's rows by their numbers, so that each counts once however often it is written. Each input has its own epoch. */
-public final class FileFeed {
-    public static final int INPUTS_KEPT = 100;
-
-    private final Admin admin;
+/** Marks the rows of a {@link FileRun}, so that each counts once however often it is written. Blocks. */
+final class FileFeed {
+    private final TarnClient client;
     private final Dataset dataset;
+    private final long run;
     private final FeedEpoch epoch;
-    private final Marker marker;
-    private final UnaryOperator<Change> ids;
     private final boolean isRerun;
+    private final boolean numbersMarks;
+    private final Marker marker;
+    private final FeedIds ids;
     private long rows;
 
-    /** A feed, and the run if the user has named one. */
-    record Name(String feed, @Nullable String run) {
-        Identity of(InputFiles files, WriteRules rules) {
-            long content = files.fingerprint(rules.text());
-            return run == null
-                    ? new Identity(content, files.stamp(), false)
-                    : new Identity(KeyHash.of(run.getBytes(UTF_8)), content, true);
-        }
-    }
+    /** The values of {@code --feed} and {@code --run}. */
+    record Name(String feed, String run) {}
 
-    /**
-     * @param key the run, or else the content
-     * @param detail a run's content, or else the files' names and times
-     */
-    record Identity(long key, long detail, boolean isRun) {}
-
-    static FileFeed named(
-            Admin admin,
-            Dataset dataset,
-            WriteRules rules,
-            String name,
-            Identity input,
-            long nowMs,
-            Confirmed confirmed) {
-        AtomicBoolean isNew = new AtomicBoolean();
-        FeedEpoch epoch = FeedEpoch.open(admin, dataset, name, feed -> {
-            boolean wasLeft = wasLeftByRestore(
-                    States.requireDataset(admin.state(), dataset.getSpec().getName(), dataset.getId()), feed);
-            isNew.set(begin(feed, input, wasLeft, confirmed));
-            feed.setInputMs(isNew.get() ? nowMs : feed.getInputMs());
-        });
-        return new FileFeed(admin, dataset, epoch, !isNew.get(), new FeedIds(rules, epoch, 0)::scoped);
-    }
-
-    /** Its ids match those of any client. */
-    static FileFeed unnamed(Admin admin, Dataset dataset, UnnamedInput input) {
-        FeedEpoch epoch = FeedEpoch.put(admin, dataset, input::placeIn);
-        return new FileFeed(admin, dataset, epoch, input.isRerun(), UnaryOperator.identity());
-    }
-
-    private FileFeed(Admin admin, Dataset dataset, FeedEpoch epoch, boolean isRerun, UnaryOperator<Change> ids) {
-        this.admin = admin;
+    /** Begins or resumes the run. Throws if its rows could count twice, or only in part. */
+    FileFeed(TarnClient client, Dataset dataset, WriteRules rules, String name, FileRun input, Confirmed confirmed) {
+        this.client = client;
         this.dataset = dataset;
-        this.epoch = epoch;
-        this.isRerun = isRerun;
-        this.ids = ids;
-        if (isRerun && epoch.mayLackMarks()) {
-            var _ = FeedMarks.ask(admin, dataset, epoch)
-                    .require(
-                            0,
-                            "Or push rows that have this input, and go on with the next one"
-                                    + (epoch.feed().getUnfinished() && !FeedRules.isUnnamed(epoch.feed())
-                                            ? ", adding " + Check.UNFINISHED_INPUT.flag()
-                                            : ""));
+        run = input.number();
+        long nowMs = await(Cut.logTime(client, dataset)).toEpochMilli();
+        AtomicBoolean isNew = new AtomicBoolean();
+        epoch = FeedEpoch.open(client.admin(), dataset, name, feed -> {
+            Dataset now = States.requireDataset(
+                    client.admin().state(), dataset.getSpec().getName(), dataset.getId());
+            isNew.set(input.begin(now, feed, nowMs, confirmed));
+        });
+        isRerun = !isNew.get();
+        long highest = epoch.feed().getRun().getNumber();
+        if (run < highest || (isRerun && epoch.mayLackMarks())) {
+            List<List<Long>> positions = FeedMarks.ask(client.admin(), dataset, epoch)
+                    .require(0, "Or push rows that have this input, and go on with run " + (highest + 1));
+            if (run < highest && FileRuns.haveAllOf(run, positions)) {
+                throw input.isLower(epoch.feed(), highest);
+            }
         }
+        numbersMarks = !epoch.feed().getRun().getUnnumberedMarks();
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
+        ids = new FeedIds(rules, epoch, numbersMarks ? run : 0);
     }
 
     boolean isRerun() {
@@ -101,71 +73,46 @@ public final class FileFeed {
 
     /** For each row in turn. */
     List<Change> mark(List<Change> row) {
-        long number = rows++;
+        long[] position = numbersMarks ? new long[] {run, rows++} : new long[] {rows++};
         return row.stream()
-                .map(change -> marker.mark(ids.apply(change), number))
+                .map(change -> marker.mark(ids.scoped(change), position))
                 .toList();
     }
 
     /** Once all rows are saved. */
     void finish() {
-        if (!epoch.holdsIn(FeedEpoch.current(admin, dataset))) {
+        if (numbersMarks) {
+            markEnd();
+        }
+        Dataset now = FeedEpoch.current(client.admin(), dataset);
+        Feed.Run highest = epoch.feed().getRun();
+        if (!epoch.holdsIn(now) || !now.getFeeds(epoch.index()).getRun().equals(highest)) {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "Some rows may not have counted, since the feed was given another input meanwhile, or the dataset lost writes. Run it again");
+                    "Some rows may not have counted, since the feed began another run meanwhile, or the dataset was restored or lost writes. Run it again");
         }
-        var _ = epoch.change(admin, dataset, Feed.Builder::clearUnfinished);
+        var _ = epoch.change(client.admin(), dataset, feed -> {
+            if (feed.getRun().getNumber() == run) {
+                feed.clearUnfinished();
+            }
+        });
     }
 
-    /** Whether a restore has replaced the rows since the last input began, and left its marks as they were. */
-    static boolean wasLeftByRestore(Dataset dataset, FeedOrBuilder feed) {
-        return feed.getTrust() != Feed.Trust.LOST
-                && States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
-                        .filter(push -> push.getOfRestore() && feed.getInputMs() <= push.getAsOfMs())
-                        .filter(push -> !feed.getRestored()
-                                || (feed.getRestoredPush() != 0 && feed.getRestoredPush() != push.getId()))
-                        .isPresent();
-    }
-
-    /** Returns whether the input is a new one, whose rows will all count. Throws if that is in doubt. */
-    static boolean begin(Feed.Builder feed, Identity input, boolean wasLeft, Confirmed confirmed) {
-        List<Long> inputs = List.copyOf(feed.getInputsList());
-        boolean isLast = !inputs.isEmpty() && inputs.getLast() == input.key;
-        if (isLast && wasLeft && !confirmed.has(Check.REPEATED_INPUT)) {
-            throw refusal(
-                    feed,
-                    "has had this input before a restore that left the feeds as they were, so nothing says which of its rows are there. If the backup is older than the input, add "
-                            + Check.REPEATED_INPUT.flag() + " to count them all");
-        }
-        // A retry may fetch its files anew.
-        if (isLast && !wasLeft && (feed.getInputDetail() == input.detail || (feed.getUnfinished() && !input.isRun))) {
-            return false;
-        }
-        if (!confirmed.has(Check.REPEATED_INPUT) && inputs.contains(input.key)) {
-            throw refusal(
-                    feed,
-                    "has had this input before"
-                            + (input.isRun
-                                    ? ", by its run's name"
-                                    : ", by its bytes. Name each input with --run if new ones can be equal")
-                            + ". To count its rows again, add " + Check.REPEATED_INPUT.flag());
-        }
-        if (!confirmed.has(Check.UNFINISHED_INPUT) && feed.getUnfinished() && !(isLast && wasLeft)) {
-            throw refusal(
-                    feed,
-                    "has not finished its last input, and this one differs. Run that command again. To go on without the rest"
-                            + " of it, though rows that are in both count twice, add " + Check.UNFINISHED_INPUT.flag());
-        }
-        FeedEpoch.nextEpoch(feed)
-                .clearInputs()
-                .addAllInputs(inputs.subList(Math.max(0, inputs.size() + 1 - INPUTS_KEPT), inputs.size()))
-                .addInputs(input.key)
-                .setInputDetail(input.detail)
-                .setUnfinished(true);
-        return true;
-    }
-
-    private static TarnException refusal(Feed.Builder feed, String cause) {
-        return new TarnException(ErrorCode.CONFLICT, "The feed " + feed.getName() + " " + cause);
+    /** Lets a backup or a loss show that a partition has all of the run. A missing mark only makes the run look unfinished there. */
+    private void markEnd() {
+        Dataset now = FeedEpoch.current(client.admin(), dataset);
+        marker.reach(Longs.toArray(FileRuns.end(run)));
+        await(StreamMarks.all(IntStream.range(
+                                0, now.getStreamed() ? now.getSpec().getPartitions() : 0)
+                        .mapToObj(partition -> client.log()
+                                .append(
+                                        Topic.stream(now),
+                                        partition,
+                                        MarkRecords.passing(
+                                                now,
+                                                marker.passing(partition).stream()
+                                                        .toList())))
+                        .toList())
+                .exceptionally(_ -> List.of()));
     }
 }

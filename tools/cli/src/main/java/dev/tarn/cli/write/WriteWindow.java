@@ -40,15 +40,9 @@ final class WriteWindow {
 
     private @Nullable Place lastInDoubt;
 
-    private boolean awaitsFirst;
-
-    /**
-     * @param awaitsFirst whether the first write is saved before later rows are sent, as a {@link Rerun} relies on
-     * @param check throws if the rows that were read at these places must not be sent
-     */
-    WriteWindow(WriteSequence target, SchemaPlan schemas, boolean awaitsFirst, Consumer<List<Place>> check) {
+    /** @param check throws if the rows that were read at these places must not be sent */
+    WriteWindow(WriteSequence target, SchemaPlan schemas, Consumer<List<Place>> check) {
         this.check = check;
-        this.awaitsFirst = awaitsFirst;
         this.target = target;
         this.schemas = schemas;
     }
@@ -104,11 +98,7 @@ final class WriteWindow {
             batchBytes += change.bytes();
         }
         places.add(place);
-        if (awaitsFirst && !writes.isEmpty()) {
-            awaitsFirst = false;
-            send();
-            settle(true);
-        } else if (target.isFull(writes.size(), batchBytes)) {
+        if (target.isFull(writes.size(), batchBytes)) {
             send();
         }
     }

@@ -44,7 +44,7 @@ class SlowRestoreIT {
     @Test
     void writesAfterItsStartCountOnTopAndTheFeedsStillGoBack() throws IOException {
         backUp("slow-live", true);
-        feed("second");
+        feed(2);
         add("bad", "bad");
 
         restore(true, () -> {
@@ -54,7 +54,7 @@ class SlowRestoreIT {
 
         assertThat(rows()).containsExactly("a=2", "b=1", "fed=1");
         assertThat(notes).isEmpty();
-        feed("second");
+        feed(2);
         add("a", "first");
         add("a", "later");
         add("bad", "bad");
@@ -101,23 +101,11 @@ class SlowRestoreIT {
     }
 
     @Test
-    void itSaysThatAnUnnamedInputOfThatTimeMustBeWrittenAgain() throws IOException {
-        backUp("slow-unnamed", false);
-        Step input = () -> cluster.tarn("write", name, file("id,n\nb,1\n"), "--add=n");
-
-        restore(true, input);
-
-        assertThat(notes).singleElement().asString().contains("also discards", "Send them again");
-        input.run();
-        assertThat(rows()).containsExactly("a=1", "b=1");
-    }
-
-    @Test
     void withoutAConfirmationItReplacesNothingThatCameMeanwhile() throws IOException {
         backUp("slow-origin", false);
         create("slow-fed");
-        assertThatThrownBy(() -> restore(false, () -> feed("first"))).hasMessageContaining("--confirm");
-        feed("second");
+        assertThatThrownBy(() -> restore(false, () -> feed(1))).hasMessageContaining("--confirm");
+        feed(2);
         assertThat(rows()).containsExactly("fed=2");
 
         create("slow-pushed");
@@ -130,7 +118,7 @@ class SlowRestoreIT {
     @Test
     void aFeedThatWritesMeanwhileCountsOnceAndItSaysWhatThatCost() throws IOException {
         restoreBesideAFeedAndAWriter("slow-mixed");
-        feed("second");
+        feed(2);
         assertThat(rows()).contains("fed=2");
         assertThat(notes).singleElement().asString().contains("also discards", "a feed or");
     }
@@ -169,7 +157,7 @@ class SlowRestoreIT {
             assertThatThrownBy(() -> leaving.begin(notes::add)).hasMessageContaining("An unfinished restore");
             rewinding.resumeFeeds(version, notes::add);
         }
-        feed("second");
+        feed(2);
         assertThat(rows()).containsExactly("a=1", "fed=2");
     }
 
@@ -182,7 +170,7 @@ class SlowRestoreIT {
         backUp(dataset, true);
         restore(true, () -> {
             add("b", "later");
-            feed("second");
+            feed(2);
         });
     }
 
@@ -210,7 +198,7 @@ class SlowRestoreIT {
         create(dataset);
         add("a", "first");
         if (fed) {
-            feed("first");
+            feed(1);
         }
         cluster.tarn("export", name, dir.resolve("all.backup").toString());
     }
@@ -221,7 +209,7 @@ class SlowRestoreIT {
                 .requireSaved();
     }
 
-    private void feed(String run) throws IOException {
+    private void feed(int run) throws IOException {
         cluster.tarn("write", name, file("id,n\nfed,1\n"), "--add=n", "--feed=hourly", "--run=" + run);
     }
 

@@ -11,6 +11,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
@@ -119,7 +120,7 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
     /** Throws if the backup may have this feed's messages under another name, and doesn't say so for certain. */
     Optional<Feed> predecessor(Dataset dataset, @Nullable List<Long> replayFrom) {
         List<Feed> ofTopic = dataset.getFeedsList().stream()
-                .filter(feed -> feed.getName().startsWith(topic + "@") && feed.getInputsCount() == 0)
+                .filter(feed -> feed.getName().startsWith(topic + "@") && !FileRuns.isOfFiles(feed))
                 .toList();
         Feed own = ofTopic.stream()
                 .filter(feed -> feed.getName().equals(name))

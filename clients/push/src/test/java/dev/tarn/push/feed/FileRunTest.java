@@ -1,0 +1,161 @@
+package dev.tarn.push.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.protocol.KeyHash;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FileRunTest {
+    private final Dataset.Builder dataset = Dataset.newBuilder();
+    private Feed feed = Feed.newBuilder()
+            .setName("hourly")
+            .setEpoch(1)
+            .setTrust(Feed.Trust.WHOLE)
+            .build();
+    private Confirmed confirmed = Confirmed.NONE;
+
+    @Test
+    void aLowerRunIsRefusedHoweverManyFollowAndTheFeedDoesNotGrow() {
+        write("1000", 7);
+        int bytes = feed.getSerializedSize();
+        IntStream.rangeClosed(1001, 9000).forEach(run -> write(String.valueOf(run), 7));
+
+        assertThatThrownBy(() -> begin("1000", 7))
+                .hasMessageContainingAll("has had run 9000", "--feed hourly-backfill");
+        assertThat(feed.getSerializedSize()).isEqualTo(bytes);
+        assertThat(feed.getEpoch()).isOne();
+    }
+
+    @Test
+    void anEqualRunResumesOnlyWithItsOwnBytes() {
+        assertThat(begin("0", 7)).isTrue();
+        assertThat(begin("00", 7)).isFalse();
+        assertThatThrownBy(() -> begin("0", 8)).hasMessageContainingAll("other bytes", "--run 1");
+    }
+
+    @Test
+    void aHigherRunWaitsForAnUnfinishedOne() {
+        begin("5", 7);
+        assertThatThrownBy(() -> begin("6", 8)).hasMessageContainingAll("not finished run 5", "unfinished-input");
+        confirmed = Confirmed.parse("unfinished-input@5");
+        assertThat(begin("6", 8)).isTrue();
+        assertThatThrownBy(() -> begin("7", 9)).hasMessageContaining("--confirm=unfinished-input@6");
+    }
+
+    @Test
+    void afterALossEarlierRunsMayComeAgainUntilTheHighestHas() {
+        write("5", 7);
+        write("6", 8);
+        dataset.setLossesAccepted(1);
+
+        assertThat(begin("5", 7)).isFalse();
+        assertThat(begin("6", 8)).isFalse();
+        assertThat(feed.getUnfinished()).isTrue();
+        assertThatThrownBy(() -> begin("5", 7)).hasMessageContaining("is lower");
+    }
+
+    @Test
+    void aNewRunLeavesLostMarksBehind() {
+        write("5", 7);
+        feed = feed.toBuilder().setTrust(Feed.Trust.LOST).build();
+        write("6", 7);
+        assertThat(feed.getEpoch()).isEqualTo(2);
+        assertThat(feed.getTrust()).isNotEqualTo(Feed.Trust.LOST);
+    }
+
+    @Test
+    void aTopicsFeedTakesNoFile() {
+        feed = feed.toBuilder().setSource("topic/rules").build();
+        assertThatThrownBy(() -> begin("1", 7)).hasMessageContaining("not a feed of files");
+    }
+
+    @Test
+    void storedRunsWithNumbersForNamesKeepTheirOrderThoughMostAreForgotten() {
+        Feed.Builder old = feed.toBuilder().setInputDetail(7);
+        IntStream.rangeClosed(901, 1000).forEach(run -> old.addInputs(hash("%04d".formatted(run))));
+        feed = old.build();
+
+        assertThatThrownBy(() -> begin("0003", 7)).hasMessageContaining("has had run 1000");
+        assertThatThrownBy(() -> begin("1000", 8)).hasMessageContaining("other bytes");
+        assertThat(begin("1000", 7)).isFalse();
+        assertThat(feed.getRun().getUnnumberedMarks()).isTrue();
+        assertThat(feed.getEpoch()).isOne();
+
+        feed = old.build();
+        assertThat(begin("1001", 7)).isTrue();
+        assertThat(feed.getRun().getUnnumberedMarks()).isFalse();
+        assertThat(feed.getEpoch()).isEqualTo(2);
+        assertThat(feed.getInputsList()).isEmpty();
+    }
+
+    @Test
+    void aStoredBackfillDoesNotMakeTheRunsAboveItNew() {
+        feed = feed.toBuilder()
+                .addInputs(hash("5"))
+                .addInputs(hash("3"))
+                .setInputDetail(7)
+                .build();
+        write("3", 7);
+        assertThatThrownBy(() -> begin("5", 9)).hasMessageContaining("has had run 5");
+    }
+
+    @Test
+    void aStoredInputWithoutANumberIsResumedOrRefusedByItsBytes() {
+        Feed named = feed.toBuilder()
+                .addInputs(6)
+                .addInputs(hash("2030-01-31T09"))
+                .setInputDetail(7)
+                .build();
+        feed = named.toBuilder().setUnfinished(true).build();
+        assertThatThrownBy(() -> begin("2030013110", 8)).hasMessageContaining("not finished its last input");
+        assertThat(begin("2030013109", 7)).isFalse();
+
+        feed = named;
+        assertThatThrownBy(() -> begin("2030013108", 6)).hasMessageContaining("--confirm=repeated-input");
+        assertThatThrownBy(() -> begin("2030013109", 7)).hasMessageContaining("--confirm=repeated-input");
+        confirmed = Confirmed.parse("repeated-input@2030013110");
+        assertThat(begin("2030013110", 7)).isTrue();
+    }
+
+    @Test
+    void aStoredInputWithoutAFeedDoesNotCountAgainUnderOne() {
+        Feed unnamed = Feed.newBuilder()
+                .setName("unnamed:07")
+                .setEpoch(4)
+                .addInputs(6)
+                .addInputs(7)
+                .setUnfinished(true)
+                .build();
+        dataset.addFeeds(unnamed);
+        assertThatThrownBy(() -> begin("1", 6)).hasMessageContaining("--confirm=repeated-input");
+        assertThatThrownBy(() -> begin("1", 7)).hasMessageContaining("--feed unnamed:07 --run 0");
+        write("1", 8);
+        assertThat(begin("2", 6)).isTrue();
+
+        feed = unnamed;
+        assertThat(begin("0", 7)).isFalse();
+        assertThat(feed.getEpoch()).isEqualTo(4);
+    }
+
+    private void write(String run, long checksum) {
+        begin(run, checksum);
+        feed = feed.toBuilder().clearUnfinished().build();
+    }
+
+    private boolean begin(String run, long checksum) {
+        Feed.Builder changed = feed.toBuilder();
+        boolean isNew = new FileRun(run, checksum).begin(dataset.build(), changed, 1, confirmed);
+        feed = changed.build();
+        return isNew;
+    }
+
+    private static long hash(String name) {
+        return KeyHash.of(name.getBytes(UTF_8));
+    }
+}
