@@ -43,6 +43,26 @@ class GrownTopicsIT extends FedDataset {
         assertThat(rows()).containsExactly("1=3");
     }
 
+    /** Kafka's keys lie where the usual partitioner puts them, but they name no rows. */
+    @Test
+    void oneMovedRowIsFoundDespiteAGivenFormatOfKeys() throws Exception {
+        create("grown-foreign", "");
+        createTopic(2);
+        LongStream.range(0, KEYS).forEach(row -> send(0, keyIn(0), "{'id':" + row + ",'n':1}"));
+        send(1, keyIn(1), "{'id':" + (KEYS - 2) + ",'n':2}");
+
+        assertThat(refusal(ingest("--replace --keys text"))).contains("in another partition", "--grown-at");
+        tarn(ingest("--replace --keys text --grown-at " + KEYS + ",0"));
+        assertThat(rows()).hasSize(KEYS).contains(KEYS - 2 + "=2");
+    }
+
+    private static long keyIn(int partition) {
+        return LongStream.iterate(-1, key -> key - 1)
+                .filter(key -> BuiltInPartitioner.partitionForKey(String.valueOf(key).getBytes(UTF_8), 2) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
     void keysThatAreEachWrittenOnceNeedNoOption() throws Exception {
         create("grown-once", "");

@@ -65,7 +65,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private FeedEpoch epoch;
     private Sendable sendable;
     private boolean flagRecorded;
-    private boolean strangerRecorded;
+    private boolean foreignKeyRecorded;
 
     DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
         this.client = client;
@@ -84,9 +84,9 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         incidents = new Incidents(options.confirmed(), this::era, topic::ends);
         compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), incidents);
         screen = new Screen(options, dataset, this, topic, incidents);
-        strangerRecorded = epoch.feed().getForeignKeys();
-        if (strangerRecorded) {
-            screen.keys().recallStranger();
+        foreignKeyRecorded = epoch.feed().getForeignKeys();
+        if (foreignKeyRecorded) {
+            screen.keys().recallForeignKey();
         }
     }
 
@@ -104,7 +104,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
 
     @Override
     public boolean keysNameRows() {
-        return !screen.keys().hasStranger();
+        return !screen.keys().hasForeignKey();
     }
 
     Ingest.Counts counts(long writes) {
@@ -190,9 +190,9 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
             var _ = change(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
             flagRecorded = true;
         }
-        if (!strangerRecorded && screen.keys().hasStranger()) {
+        if (!foreignKeyRecorded && screen.keys().hasForeignKey()) {
             var _ = change(feed -> feed.setForeignKeys(true));
-            strangerRecorded = true;
+            foreignKeyRecorded = true;
         }
     }
 

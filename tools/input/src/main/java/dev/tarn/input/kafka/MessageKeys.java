@@ -42,6 +42,9 @@ final class MessageKeys {
     /** A message key that did not name its row. */
     private @Nullable String stranger;
 
+    /** Unlike {@link #stranger}, it is also set despite {@code --keys}, and stops no tombstone. */
+    private boolean hasForeignKey;
+
     private boolean hasSeenRow;
     private int samplesLeft;
     /** By how many the sampled keys that are plain Avro outnumber the others. Text is that only by chance. */
@@ -71,11 +74,13 @@ final class MessageKeys {
         return hasSeenRow;
     }
 
-    boolean hasStranger() {
-        return stranger != null;
+    /** Whether a message's key has not been that of its row. */
+    boolean hasForeignKey() {
+        return hasForeignKey;
     }
 
-    void recallStranger() {
+    void recallForeignKey() {
+        hasForeignKey = true;
         if (given == null) {
             stranger = "had a key that was not its row's";
         }
@@ -91,7 +96,11 @@ final class MessageKeys {
 
     void learn(ConsumerRecord<byte[], byte[]> message, byte[] rowKey, DatasetCodec codec) {
         hasSeenRow = true;
-        if (given != null || stranger != null) {
+        if (hasForeignKey) {
+            return;
+        }
+        if (given != null) {
+            hasForeignKey = !Arrays.equals(named(message, read(message, codec), codec), rowKey);
             return;
         }
         Readings readings = read(message, codec);
@@ -104,15 +113,19 @@ final class MessageKeys {
         if (readings.doubtful && learned == null) {
             learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
         }
-        KeyFormat format = format(message);
-        byte[] named = format != null && OTHER_FORMATS.contains(format)
-                ? tryRead(format, message, codec)
-                : choose(readings, format);
-        if (!Arrays.equals(named, rowKey)) {
+        if (!Arrays.equals(named(message, readings, codec), rowKey)) {
+            hasForeignKey = true;
             stranger = show(message.key()) + " for the row " + codec.keys().toJson(rowKey);
         }
         samplesLeft = 0;
         avroLead = 0;
+    }
+
+    private byte @Nullable [] named(ConsumerRecord<byte[], byte[]> message, Readings readings, DatasetCodec codec) {
+        KeyFormat format = format(message);
+        return format != null && OTHER_FORMATS.contains(format)
+                ? tryRead(format, message, codec)
+                : choose(readings, format);
     }
 
     /** The row that a message's key names. Refuses a key that may name another. */
