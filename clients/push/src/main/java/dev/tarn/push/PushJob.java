@@ -27,7 +27,6 @@ import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.protocol.rules.JobRuns;
-import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.protocol.rules.PushSchemas;
 import java.time.Duration;
 import java.util.Arrays;
@@ -296,7 +295,6 @@ public final class PushJob {
         }
         Push push = States.push(dataset, target.pushId()).orElseThrow();
         States.requireLabelKept(dataset, push, confirmed);
-        OnlyWriters.requireNoTombstones(dataset, push, confirmed);
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, confirmed);

@@ -95,7 +95,6 @@ public final class ServerCore implements CallHandler {
     private final Rewriter rewriter;
     private final ServerRemains remains;
     private final MarkNoter markNoter;
-    private final SilentWriters silentWriters;
     private final long startedMs;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
@@ -168,7 +167,6 @@ public final class ServerCore implements CallHandler {
         remains = new ServerRemains(host, activity, replicas, new PurgeGoals());
         replication = new ReplicationServer(resources, replicas, outbound, embedded);
         Errands errands = new Errands(node, resources, control::state);
-        silentWriters = new SilentWriters(errands, replicas);
         markNoter =
                 new MarkNoter(errands, activity.child(cause -> LOG.error("Noting marks failed unexpectedly", cause)));
         checkpointer = new Checkpointer(
@@ -230,7 +228,6 @@ public final class ServerCore implements CallHandler {
             new ControlWatch(resources, control, logEnds, activity).start();
         }
         activity.repeat(MEASURE_MS, this::measure);
-        activity.repeat(SilentWriters.REVIEW_MS, silentWriters::review);
         reporter.start();
         markNoter.start();
         checkpointer.start();

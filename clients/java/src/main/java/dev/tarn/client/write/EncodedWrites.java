@@ -49,7 +49,6 @@ final class EncodedWrites {
     private final int[] plainBytes;
 
     private final boolean hasIds;
-    private boolean hasPlainRows;
     private int format = 1;
     private @Nullable Long earliestEventMs;
 
@@ -98,7 +97,6 @@ final class EncodedWrites {
             partitions[index] = single.partitions[0];
             plainBytes[index] = single.plainBytes[0];
             anyId |= single.hasIds;
-            hasPlainRows |= single.hasPlainRows;
             format = Math.max(format, single.format);
         }
         hasIds = anyId;
@@ -114,10 +112,6 @@ final class EncodedWrites {
         return dataset == other.dataset;
     }
 
-    /** Whether it has a put or a set that is no feed's. */
-    boolean hasPlainRows() {
-        return hasPlainRows;
-    }
 
     boolean hasWindows() {
         return windows != null;
@@ -127,7 +121,6 @@ final class EncodedWrites {
         keys[index] = record.getKey();
 
         format = Math.max(format, record.getFormat());
-        hasPlainRows |= record.getMarksCount() == 0 && (record.hasPut() || record.hasSet());
         if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) {
             earliestEventMs = record.getEventMs();
         }

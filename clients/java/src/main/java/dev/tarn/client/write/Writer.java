@@ -23,7 +23,6 @@ import dev.tarn.protocol.WriteDebts;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.migrate.OldPushes;
-import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
@@ -255,7 +254,6 @@ public final class Writer {
         Command.Builder open = writes.hasIds()
                 ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
                 : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
-        open.setPlainRows(bringsFirstPlainRow(writes, writes.dataset));
         Command.Builder timed = Command.newBuilder().setTakeEventTimes(Nothing.getDefaultInstance());
         return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs())
                 .thenCompose(opened -> bringsFirstEventTime(writes, opened)
@@ -269,18 +267,11 @@ public final class Writer {
                 && writes.earliestEventMs().isPresent();
     }
 
-    /** A feed of tombstones must learn that it isn't the dataset's only writer. */
-    private boolean bringsFirstPlainRow(EncodedWrites writes, Dataset dataset) {
-        return writes.hasPlainRows()
-                && !dataset.getSpec().getOrderBy().isEmpty()
-                && (!dataset.getStreamed() || OnlyWriters.exist(dataset));
-    }
 
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())
-                && !bringsFirstEventTime(writes, dataset)
-                && !bringsFirstPlainRow(writes, dataset);
+                && !bringsFirstEventTime(writes, dataset);
     }
 
     private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {

@@ -123,7 +123,6 @@ class WriteStallTest {
     }
 
     @Test
-    @KnownBug(value = "H889", failsWith = "the first plain put beside a topic")
     void aPutBesideATopicThatWasTheOnlyWriterNeedsNoController() {
         cluster.change(state -> state.setRaisedFormat(5));
         cluster.putDataset(

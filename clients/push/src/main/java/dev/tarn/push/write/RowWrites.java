@@ -156,7 +156,7 @@ public final class RowWrites {
                     .withLabel(rules.label());
         } catch (TarnException e) {
             throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
-                    + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
+                    + " timestamp. Send deletes as rows with that column and a flag, for --delete-if, and give --tombstones=skip");
         }
     }
 

@@ -190,7 +190,10 @@ public final class ControlFold {
             default -> {
                 States.requireDataset(state, command.getDataset(), command.getDatasetId());
                 VersionRules.change(
-                        state, offset, command.getDataset(), dataset -> changeDataset(state, dataset, offset, command));
+                        state, offset, command.getDataset(), dataset -> {
+changeDataset(state, dataset, offset, command);
+FeedRules.forgetOnlyWriters(dataset);
+});
                 Groups.align(state, offset, command.getDataset());
             }
         }
@@ -214,11 +217,11 @@ public final class ControlFold {
                 }
             }
             case RENEW_REVISION -> Revisions.renew(state, dataset);
-            case OPEN_STREAM -> PushSchemas.openStream(state, OnlyWriters.notePlainRows(dataset, command));
+            case OPEN_STREAM -> PushSchemas.openStream(state, dataset);
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
                 PushSchemas.openStream(
-                        state, OnlyWriters.notePlainRows(dataset, command).setTakesIds(true));
+                        state, dataset.setTakesIds(true));
             }
             case CARRY_IDS -> {
                 States.requireFormat(state, 5, "Loading a backup's ids");

@@ -142,22 +142,29 @@ public final class FeedRules {
             throw Rejections.invalid("The feed has no such index or epoch");
         }
         Feed now = at(dataset, index);
-        Feed stored = OnlyWriters.settle(state, dataset, now, after);
-        if (now.equals(stored)) {
+        if (now.equals(after)) {
             return;
         }
         if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
         }
-        if (States.inFormat(state, 5) && (now.getPaused() || stored.getPaused())) {
+        if (States.inFormat(state, 5) && (now.getPaused() || after.getPaused())) {
             dataset.setRestoreSteps(dataset.getRestoreSteps() + 1);
         }
         if (index == dataset.getFeedsCount()) {
-            dataset.addFeeds(stored);
+            dataset.addFeeds(after);
         } else {
-            dataset.setFeeds(index, stored);
+            dataset.setFeeds(index, after);
         }
-        OnlyWriters.noteFeed(dataset, stored);
+    }
+
+    /** Nothing keeps this claim of release 0.5.0 true any more. Without it, that release's feeds stop at a tombstone. */
+    static void forgetOnlyWriters(Dataset.Builder dataset) {
+        for (int index = 0; index < dataset.getFeedsCount(); index++) {
+            if (dataset.getFeeds(index).getOnlyWriter()) {
+                dataset.setFeeds(index, dataset.getFeeds(index).toBuilder().clearOnlyWriter().clearUnvouchedTombstones());
+            }
+        }
     }
 
     /** Nothing needs the stream below these offsets, but for its marks. */

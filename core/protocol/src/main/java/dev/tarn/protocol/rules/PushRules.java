@@ -312,7 +312,6 @@ public final class PushRules {
         }
         Confirmed confirmed = Confirmed.of(seal);
         States.requireLabelKept(dataset, push, confirmed);
-        OnlyWriters.notePush(dataset, push, confirmed);
         KeyCounts.check(dataset, push, States.keys(seal.getManifest()), confirmed);
         // It has positions already if it carries erasures.
         List<Long> minPosition = !positioned

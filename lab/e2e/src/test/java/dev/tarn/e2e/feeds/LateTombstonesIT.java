@@ -1,5 +1,6 @@
 package dev.tarn.e2e.feeds;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.TarnClient;
@@ -19,10 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A tombstone doesn't say when its delete was, so only its topic's order can place it among rows. */
+/** A tombstone doesn't say when its delete was, so the user must say what it means. */
 @Tag("long")
 class LateTombstonesIT extends FedDataset {
-    private static final String CONFIRM = " --confirm=tombstone-times";
+    private static final String BY_TIMESTAMP = " --tombstones=timestamp";
 
     @ParameterizedTest
     @CsvSource({"push, --as-of now", "push, --as-of now --patch", "write, --feed other --run 1"})
@@ -34,85 +35,33 @@ class LateTombstonesIT extends FedDataset {
         }
         send(0, 1, null);
 
-        assertThat(refusal(ingest(""))).contains(CONFIRM);
+        assertThat(refusal(ingest(""))).contains(BY_TIMESTAMP);
         assertThat(rows()).containsExactly("1=2");
-        tarn(ingest(CONFIRM));
+        tarn(ingest(BY_TIMESTAMP));
         assertThat(rows()).isEmpty();
     }
 
     @Test
-    void aPushDoesNotSlipBeneathTombstonesThatNobodyVouchedFor() throws Exception {
-        feedARow("tomb-beneath");
-        String push = "push NAME " + madeAgain() + " --as-of 1m";
-        send(0, 1, null);
-        tarn(ingest(""));
-
-        assertThat(refusal(push)).contains(CONFIRM);
-        tarn(push + CONFIRM);
-    }
-
-    @Test
-    void aTopicThatIsTheOnlyWriterNeedsNoConfirmationAfterRestoresAndReplays() throws Exception {
+    void aTopicThatIsTheOnlyWriterStopsToo() throws Exception {
         feedARow("tomb-alone");
-        Path backup = dir.resolve("all.backup");
-        tarn("export NAME " + backup);
+        send(0, 2, "{'n':1,'at':'2026-01-01T00:00:00Z'}");
         send(0, 1, null);
-        tarn(ingest(""));
-        tarn("restore NAME --confirm " + backup);
-        tarn(ingest(""));
-        tarn("feeds NAME --forget " + tarn("feeds NAME").at("/feeds/0/name").asText());
-        tarn("write NAME --add n --feed sums --run 1 " + file("add.csv", "id,n\n2,1\n"));
-        tarn(ingest("--replay-from 0"));
-        assertThat(rows()).containsExactly("2=1");
 
-        create("tomb-copy", "--order-by at");
-        tarn("restore NAME " + backup);
-        tarn(ingest(""));
-        assertThat(rows()).isEmpty();
+        assertThat(refusal(ingest(""))).contains("offset 2", BY_TIMESTAMP, "--tombstones=skip");
+        assertThat(rows()).containsExactly("1=1", "2=1");
     }
 
-    /** A client of release 0.4.0 just appends its put. */
     @Test
-    void aTombstoneJustAfterAPutOfTheLastReleaseStopsARunningFeed() throws Exception {
-        feedARow("tomb-silent");
-        send(0, 2, null);
-        Path log = dir.resolve("ingest.log");
-        Process feed = cluster.command(words(ingest("").replace("--once", "")))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
-            Dataset dataset = TarnClient.await(client.admin()
-                            .awaitState(
-                                    state -> state.getDatasetsOrThrow(name)
-                                            .getFeeds(0)
-                                            .getUnvouchedTombstones(),
-                                    Duration.ofMinutes(2)))
-                    .getDatasetsOrThrow(name);
-            DatasetCodec codec = DatasetCodec.of(dataset);
-            byte[] key = codec.keys().fromJava(1L);
-            byte[] put = Change.put(
-                            key, codec.values().fromJava(Map.of("n", 2L, "at", Instant.parse("2026-01-03T00:00:00Z"))))
-                    .write()
-                    .record()
-                    .toBuilder()
-                    .setSchemaFingerprint(codec.schemas().fingerprint(1))
-                    .build()
-                    .toByteArray();
-            TarnClient.await(client.log()
-                    .append(
-                            Topic.stream(dataset),
-                            KeyPlacement.of(dataset.getSpec()).partition(key),
-                            put));
-            send(0, 1, null);
-
-            assertThat(feed.waitFor(Duration.ofMinutes(1)))
-                    .as("whether the feed has stopped")
-                    .isTrue();
-        } finally {
-            feed.destroyForcibly().waitFor();
+    void deletesAsRowsKeepTheirOrderWhileTheirTombstonesAreSkipped() throws Exception {
+        feedARow("tomb-skipped");
+        send(0, 2, "{'n':1,'at':'2026-01-01T00:00:00Z'}");
+        tarn("write NAME " + madeAgain());
+        for (long key : List.of(1L, 2L)) {
+            send(0, key, "{'gone':true,'at':'2026-01-02T00:00:00Z'}");
+            send(0, key, null);
         }
-        assertThat(log).content().contains(CONFIRM);
+
+        assertThat(tarn(ingest("--delete-if gone --tombstones=skip")).get("skipped").asInt()).isEqualTo(2);
         assertThat(rows()).containsExactly("1=2");
     }
 

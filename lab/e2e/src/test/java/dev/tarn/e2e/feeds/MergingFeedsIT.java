@@ -121,7 +121,7 @@ class MergingFeedsIT {
         // It spares a row that is newer than its message.
         send(6, "{'views':1,'seen':'2200-01-01T00:00:00Z'}");
         send(6, null);
-        cluster.tarn(ingest("--replace", "--once"));
+        cluster.tarn(ingest("--replace", "--once", "--tombstones=timestamp"));
         cluster.tarn(
                 "write",
                 name,
@@ -142,9 +142,9 @@ class MergingFeedsIT {
         cluster.tarn("write", name, file("again.csv", "id,views,seen\n1,2,2026-01-03T00:00:00Z\n"), "--replace");
         send(1, null);
         assertThat(cluster.run(ingest("--replace", "--once")).stderr())
-                .contains("other writers", "--confirm=tombstone-times");
+                .contains("another writer", "--tombstones=timestamp");
         assertRows("{'id':1,'views':2,'recent':null,'seen':'2026-01-03T00:00:00Z'}");
-        cluster.tarn(ingest("--replace", "--once", "--confirm=tombstone-times"));
+        cluster.tarn(ingest("--replace", "--once", "--tombstones=timestamp"));
         assertRows();
     }
 

@@ -12,7 +12,6 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
-import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.server.host.HostedReplica;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,9 +46,7 @@ final class MarkAnswers {
                                             .setMarkNote(offset)
                                             .build())
                             : completedFuture(Reply.newBuilder()
-                                    .setMarks(marks.toBuilder()
-                                            .setOnlyWriter(!writer.hasMetSilentWriter()
-                                                    && OnlyWriters.exist(replica.dataset())))
+                                    .setMarks(marks)
                                     .build());
                 });
     }

@@ -16,7 +16,6 @@ import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.control.Generations;
-import dev.tarn.protocol.rules.OnlyWriters;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.count.WatchedKeys;
@@ -66,7 +65,6 @@ public final class StreamWriter {
     private final RecentIds ids;
     private final MarkKeeper marks;
     private final WatchedKeys watched;
-    private volatile boolean metSilentWriter;
     private final List<DeltaStore> deltas = new ArrayList<>();
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
@@ -109,13 +107,6 @@ public final class StreamWriter {
         return watched;
     }
 
-    /** Whether it has met a put or set of which the control state has yet to learn. */
-    public boolean hasMetSilentWriter() {
-        if (metSilentWriter && !OnlyWriters.exist(dataset.get())) {
-            metSilentWriter = false;
-        }
-        return metSilentWriter;
-    }
 
     /** Keeps the store from passing a position until that is released. */
     public void hold(long position) {
@@ -351,7 +342,6 @@ public final class StreamWriter {
         private LogClock clock = store.state().clock();
         private Run run;
         private final MarkKeeper.Judge judge;
-        private final boolean hasOnlyWriter = OnlyWriters.exist(dataset.get());
 
         Draft(WriteEncoder encoder, RecordScreen screen, long expectedBytes) {
             judge = marks.judge(chunk, screen);
@@ -375,9 +365,6 @@ public final class StreamWriter {
             boolean isErased = isWrite && erased.keepsOut(record.getKey(), logged.offset());
             if (record.getCarriedIdsCount() > 0) {
                 carry(record.getCarriedIdsList(), logged.offset());
-            }
-            if (hasOnlyWriter && record.getMarksCount() == 0 && (record.hasPut() || record.hasSet())) {
-                metSilentWriter = true;
             }
             if (!judge.admit(record, logged.offset())) {
                 return;

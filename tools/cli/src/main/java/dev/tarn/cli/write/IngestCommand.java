@@ -104,6 +104,13 @@ public final class IngestCommand extends Subcommand {
             description = "How a message's key names a row. Default: as the messages with key columns show.")
     Ingest.@Nullable KeyFormat keys;
 
+    @Option(
+            names = "--tombstones",
+            paramLabel = "timestamp|skip",
+            description = "What a null value means: a delete at the message's timestamp, or nothing. Default: a delete,"
+                    + " but a dataset with --order-by stops at it.")
+    Ingest.@Nullable Tombstones tombstones;
+
     @Mixin
     ConfirmFlag confirm;
 
@@ -141,6 +148,7 @@ public final class IngestCommand extends Subcommand {
                 schemas,
                 urls == null ? null : checkUsage(() -> new SchemaRegistry(urls, settings, confirm.checks())),
                 keys,
+                tombstones,
                 checkUsage(writes::rules).with(confirm.checks()),
                 grownAt,
                 replayFrom == null ? null : replayFrom.offsets(),

@@ -126,12 +126,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         return flag;
     }
 
-    @Override
-    public boolean reliesOnBeingAlone() {
-        return feed().getUnvouchedTombstones()
-                || change(feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter()))
-                        .getOnlyWriter();
-    }
 
     @Override
     public void requireSendable(Change change) {
@@ -183,7 +177,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public void write(List<Change> changes) {
         claim();
-        requireStillAlone(changes);
         resender.save(schemas, changes.iterator());
         if (!flagRecorded && flag.isKnown()) {
             // The next run may see no delete for a long time.
@@ -196,28 +189,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         }
     }
 
-    /** Otherwise the feed starts over, and stops at the first tombstone. */
-    private void requireStillAlone(List<Change> changes) {
-        if (options.confirmed().has(Check.TOMBSTONE_TIMES)
-                || dataset.getSpec().getOrderBy().isEmpty()) {
-            return;
-        }
-        List<Change> tombstones = changes.stream()
-                .filter(change -> change.write().record().hasDeletesUpTo())
-                .toList();
-        if (!tombstones.isEmpty()) {
-            var _ = Resender.patiently(() -> {
-                requireKnownCurrent();
-                if (!feed().getOnlyWriter()) {
-                    throw new Rounds.Outdated();
-                }
-                if (dataset().getStreamed()) {
-                    new OtherWriters(client, dataset()).requireNone(tombstones);
-                }
-                return true;
-            });
-        }
-    }
 
     @Override
     public void passMarks(Collection<Marker> sources) {

@@ -47,6 +47,14 @@ public final class Ingest {
         BYTES
     }
 
+    /** What a message with a null value means. A dataset with an order column needs to be told. */
+    public enum Tombstones {
+        /** It deletes its key, and its timestamp is the time of that delete. */
+        TIMESTAMP,
+        /** Nothing, as where the topic also has each delete as a row. */
+        SKIP
+    }
+
     /** Where producers began to use a topic's new partitions: an offset for each partition that it then had. */
     public record Switch(List<Long> offsets) {}
 
@@ -57,6 +65,7 @@ public final class Ingest {
      * @param avroSchemas those that the values may have; none for JSON
      * @param registry null unless the values name their schemas in it
      * @param keys null to learn it from the messages
+     * @param tombstones null if the user hasn't said
      * @param grownAt in their order
      * @param replayFrom null, or for each partition the offset from which its messages are to count again
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
@@ -70,6 +79,7 @@ public final class Ingest {
             List<Schema> avroSchemas,
             @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keys,
+            @Nullable Tombstones tombstones,
             WriteRules rules,
             List<Switch> grownAt,
             @Nullable List<Long> replayFrom,
@@ -117,7 +127,7 @@ public final class Ingest {
                 }
                 while (!feed(topic, consumer, sink, stop)) {
                     LOG.warn(
-                            "The feed is being replayed, or the dataset has lost writes or gained a writer. Finding out where to go on");
+                            "The feed is being replayed, or the dataset has lost writes. Finding out where to go on");
                     consumer.unsubscribe();
                     sink.renewEpoch();
                 }

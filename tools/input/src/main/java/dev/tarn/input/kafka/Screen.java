@@ -50,10 +50,6 @@ final class Screen {
         /** Adds a producer's new fields to {@link #dataset}. */
         void adopt(Schema producers);
 
-        /** Whether the topic is known to be the dataset's only writer. If so, this records that a tombstone rests on that. */
-        default boolean reliesOnBeingAlone() {
-            return false;
-        }
 
         /** See {@link Sendable}. */
         default void requireSendable(Change change) {}
@@ -130,7 +126,12 @@ final class Screen {
     /** Empty if the message is skipped. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         useNewestSchemas();
-        refuseTombstoneAmongSets(message);
+        if (isSkippedTombstone(message)) {
+            messages++;
+            skipped++;
+            return List.of();
+        }
+        requireMeaningOfTombstone(message);
         List<Schema> brought = newSchemas(message);
         if (!brought.isEmpty()) {
             tryOut(brought, message);
@@ -148,13 +149,6 @@ final class Screen {
             }
             changes = withoutUnknown(message, e);
         }
-        if (!changes.isEmpty()
-                && message.value() == null
-                && !orderBy.isEmpty()
-                && !options.confirmed().has(Check.TOMBSTONE_TIMES)
-                && !schemas.reliesOnBeingAlone()) {
-            requireTombstonesOrder(message);
-        }
         if (!changes.isEmpty() && !brought.isEmpty()) {
             locating(message, () -> brought.forEach(schemas::adopt));
             adopted.addAll(brought);
@@ -170,7 +164,7 @@ final class Screen {
     /** For a message whose turn hasn't come. Empty if it doesn't fit, which is reported when that comes. */
     List<Change> peek(ConsumerRecord<byte[], byte[]> message) {
         try {
-            return decoder.peek(message);
+            return isSkippedTombstone(message) ? List.of() : decoder.peek(message);
         } catch (TarnException misfit) {
             return List.of();
         }
@@ -218,28 +212,23 @@ final class Screen {
         }
     }
 
-    /** The topic orders a tombstone among its own rows, but not among another writer's. */
-    private void requireTombstonesOrder(ConsumerRecord<byte[], byte[]> message) {
-        stopUnless(
-                Check.TOMBSTONE_TIMES,
-                message,
-                "a tombstone has no value in '" + orderBy
-                        + "', and the dataset may have rows of pushes or other writers. If it was sent late, its"
-                        + " timestamp would delete their newer row. Send deletes as rows with that column, for --delete-if."
-                        + " If tombstones carry the times of their deletes, or the topic also gets every row that is made again, add ");
+    private boolean isSkippedTombstone(ConsumerRecord<byte[], byte[]> message) {
+        return message.value() == null && options.tombstones() == Ingest.Tombstones.SKIP;
     }
 
-    /** Over a push with a newer row, it would take that row's order. A put of that order heals this, but sets don't. */
-    private void refuseTombstoneAmongSets(ConsumerRecord<byte[], byte[]> message) {
-        if (message.value() == null && !orderBy.isEmpty() && options.rules().mode() == WriteRules.Mode.MERGE) {
-            stopUnless(
-                    Check.MERGED_TOMBSTONES,
+    /** A tombstone's only time is that of its message, and only the user knows whether that is the time of its delete. */
+    private void requireMeaningOfTombstone(ConsumerRecord<byte[], byte[]> message) {
+        if (message.value() == null && !orderBy.isEmpty() && options.tombstones() == null) {
+            throw refusal(
                     message,
-                    "a tombstone has no value in the order column, so after a later push the fields that are merged after"
-                            + " it could be ignored as late. Send deletes as rows with that column, for --delete-if, or"
-                            + " send whole rows. To accept that loss, add ");
+                    new OptionNeeded("a tombstone has no value in the order column '" + orderBy + "'"),
+                    ". Add --tombstones=timestamp if its timestamp is the time of the delete. It then deletes any row up to"
+                            + " that time, also of another writer or a later push, so a tombstone that is sent late can"
+                            + " delete a newer row. Otherwise send deletes as rows with that column, for --delete-if, and add"
+                            + " --tombstones=skip");
         }
     }
+
 
     private void stopUnless(Check check, ConsumerRecord<byte[], byte[]> message, String doubt) {
         if (!options.confirmed().has(check)) {

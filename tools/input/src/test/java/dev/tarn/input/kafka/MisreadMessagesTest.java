@@ -39,19 +39,19 @@ class MisreadMessagesTest implements Screen.Schemas {
     private Mode mode = Mode.REPLACE;
     private List<Schema> avro = List.of();
     private KeyFormat keys;
-    private boolean isAlone;
+    private Ingest.Tombstones tombstones;
 
     @Test
-    void amongOtherWritersATombstoneGoesByItsTimestampOnlyIfTheUserVouchesForThat() {
+    void anOrderedDatasetTakesATombstoneOnlyAsTheUserSays() {
         dataset = dataset("at", ID + N + AT);
         send("a", null);
-        isAlone = true;
-        assertThat(feed()).containsExactly("a");
 
-        isAlone = false;
         assertThatThrownBy(this::feed)
-                .hasMessageContainingAll("other writers", "--delete-if", "--confirm=tombstone-times");
-        assertThat(feed("tombstone-times")).containsExactly("a");
+                .hasMessageContainingAll("--tombstones=timestamp", "--delete-if", "--tombstones=skip");
+        tombstones = Ingest.Tombstones.TIMESTAMP;
+        assertThat(feed()).containsExactly("a");
+        tombstones = Ingest.Tombstones.SKIP;
+        assertThat(feed()).isEmpty();
     }
 
     @Test
@@ -252,7 +252,7 @@ class MisreadMessagesTest implements Screen.Schemas {
     private List<String> feed(Confirmed confirmed) {
         WriteRules rules = new WriteRules(mode, List.of(), List.of(), 0, null, null, null);
         Ingest.Options options = new Ingest.Options(
-                "t", Map.of(), avro, null, keys, rules, List.of(), null, true, true, false, false, confirmed);
+                "t", Map.of(), avro, null, keys, tombstones, rules, List.of(), null, true, true, false, false, confirmed);
 
         Screen screen = new Screen(
                 options,
@@ -285,10 +285,6 @@ class MisreadMessagesTest implements Screen.Schemas {
         return dataset;
     }
 
-    @Override
-    public boolean reliesOnBeingAlone() {
-        return isAlone;
-    }
 
     @Override
     public long catchUp(int partition) {

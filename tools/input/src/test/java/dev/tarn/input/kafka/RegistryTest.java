@@ -278,6 +278,7 @@ class RegistryTest implements Screen.Schemas {
                 List.of(),
                 registry,
                 keys,
+                null,
                 new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
                 List.of(),
                 null,

@@ -37,6 +37,7 @@ class ScreenTest implements Screen.Schemas {
             List.of(),
             null,
             null,
+            null,
             new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
             List.of(),
             null,
@@ -261,11 +262,11 @@ class ScreenTest implements Screen.Schemas {
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
         var merging = new Ingest.Options(
-                "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
+                "t", Map.of(), List.of(), null, null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE))
                         .decode(tombstone))
-                .hasMessageContaining("merged after it");
+                .hasMessageContaining("--tombstones=timestamp");
     }
 
     @Test
@@ -318,6 +319,7 @@ class ScreenTest implements Screen.Schemas {
                         "t",
                         Map.of(),
                         avro,
+                        null,
                         null,
                         null,
                         rules,
