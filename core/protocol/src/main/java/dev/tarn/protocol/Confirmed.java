@@ -82,8 +82,9 @@ public record Confirmed(Set<Check> checks, Set<Incident> incidents) implements S
                     + " Nothing was done. Leave it out, and if a check stops the run, give what its refusal prints");
         }
         if (name.equals("tombstone-times") || name.equals("merged-tombstones")) {
-            throw invalid("There is no check '" + name + "' any more. Nothing was done. Leave it out, and give `tarn ingest`"
-                    + " --tombstones=timestamp if each tombstone's timestamp is the time of its delete");
+            throw invalid(
+                    "There is no check '" + name + "' any more. Nothing was done. Leave it out, and give `tarn ingest`"
+                            + " --tombstones=timestamp if each tombstone's timestamp is the time of its delete");
         }
         return Arrays.stream(Check.values())
                 .filter(check -> check.label().equals(name))

@@ -112,7 +112,6 @@ final class EncodedWrites {
         return dataset == other.dataset;
     }
 
-
     boolean hasWindows() {
         return windows != null;
     }

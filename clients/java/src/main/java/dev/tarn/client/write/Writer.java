@@ -267,7 +267,6 @@ public final class Writer {
                 && writes.earliestEventMs().isPresent();
     }
 
-
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())

@@ -155,8 +155,9 @@ public final class RowWrites {
             return Change.tombstone(key, codec.orderColumn().of(sent.plusMillis(1)) - 1)
                     .withLabel(rules.label());
         } catch (TarnException e) {
-            throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
-                    + " timestamp. Send deletes as rows with that column and a flag, for --delete-if, and give --tombstones=skip");
+            throw new OptionNeeded(
+                    "a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
+                            + " timestamp. Send deletes as rows with that column and a flag, for --delete-if, and give --tombstones=skip");
         }
     }
 

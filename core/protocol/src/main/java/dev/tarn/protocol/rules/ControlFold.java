@@ -189,11 +189,10 @@ public final class ControlFold {
                 throw Rejections.invalid("The command names no members of the group");
             default -> {
                 States.requireDataset(state, command.getDataset(), command.getDatasetId());
-                VersionRules.change(
-                        state, offset, command.getDataset(), dataset -> {
-changeDataset(state, dataset, offset, command);
-FeedRules.forgetOnlyWriters(dataset);
-});
+                VersionRules.change(state, offset, command.getDataset(), dataset -> {
+                    changeDataset(state, dataset, offset, command);
+                    FeedRules.forgetOnlyWriters(dataset);
+                });
                 Groups.align(state, offset, command.getDataset());
             }
         }
@@ -220,8 +219,7 @@ FeedRules.forgetOnlyWriters(dataset);
             case OPEN_STREAM -> PushSchemas.openStream(state, dataset);
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
-                PushSchemas.openStream(
-                        state, dataset.setTakesIds(true));
+                PushSchemas.openStream(state, dataset.setTakesIds(true));
             }
             case CARRY_IDS -> {
                 States.requireFormat(state, 5, "Loading a backup's ids");

@@ -162,7 +162,9 @@ public final class FeedRules {
     static void forgetOnlyWriters(Dataset.Builder dataset) {
         for (int index = 0; index < dataset.getFeedsCount(); index++) {
             if (dataset.getFeeds(index).getOnlyWriter()) {
-                dataset.setFeeds(index, dataset.getFeeds(index).toBuilder().clearOnlyWriter().clearUnvouchedTombstones());
+                dataset.setFeeds(
+                        index,
+                        dataset.getFeeds(index).toBuilder().clearOnlyWriter().clearUnvouchedTombstones());
             }
         }
     }

@@ -58,7 +58,8 @@ class GrownTopicsIT extends FedDataset {
 
     private static long keyIn(int partition) {
         return LongStream.iterate(-1, key -> key - 1)
-                .filter(key -> BuiltInPartitioner.partitionForKey(String.valueOf(key).getBytes(UTF_8), 2) == partition)
+                .filter(key ->
+                        BuiltInPartitioner.partitionForKey(String.valueOf(key).getBytes(UTF_8), 2) == partition)
                 .findFirst()
                 .orElseThrow();
     }

@@ -1,20 +1,10 @@
 package dev.tarn.e2e.feeds;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.FedDataset;
-import dev.tarn.log.Topic;
-import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.push.write.Change;
-import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Map;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +51,10 @@ class LateTombstonesIT extends FedDataset {
             send(0, key, null);
         }
 
-        assertThat(tarn(ingest("--delete-if gone --tombstones=skip")).get("skipped").asInt()).isEqualTo(2);
+        assertThat(tarn(ingest("--delete-if gone --tombstones=skip"))
+                        .get("skipped")
+                        .asInt())
+                .isEqualTo(2);
         assertThat(rows()).containsExactly("1=2");
     }
 

@@ -45,9 +45,7 @@ final class MarkAnswers {
                                     .thenApply(offset -> Reply.newBuilder()
                                             .setMarkNote(offset)
                                             .build())
-                            : completedFuture(Reply.newBuilder()
-                                    .setMarks(marks)
-                                    .build());
+                            : completedFuture(Reply.newBuilder().setMarks(marks).build());
                 });
     }
 

@@ -107,7 +107,6 @@ public final class StreamWriter {
         return watched;
     }
 
-
     /** Keeps the store from passing a position until that is released. */
     public void hold(long position) {
         holds.add(position);

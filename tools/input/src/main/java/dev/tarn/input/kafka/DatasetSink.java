@@ -126,7 +126,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         return flag;
     }
 
-
     @Override
     public void requireSendable(Change change) {
         ClusterState state = client.admin().state();
@@ -188,7 +187,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
             foreignKeyRecorded = true;
         }
     }
-
 
     @Override
     public void passMarks(Collection<Marker> sources) {

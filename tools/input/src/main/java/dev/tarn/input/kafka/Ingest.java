@@ -126,8 +126,7 @@ public final class Ingest {
                     sink.replayFrom(replayFrom);
                 }
                 while (!feed(topic, consumer, sink, stop)) {
-                    LOG.warn(
-                            "The feed is being replayed, or the dataset has lost writes. Finding out where to go on");
+                    LOG.warn("The feed is being replayed, or the dataset has lost writes. Finding out where to go on");
                     consumer.unsubscribe();
                     sink.renewEpoch();
                 }

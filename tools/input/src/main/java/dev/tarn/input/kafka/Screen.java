@@ -50,7 +50,6 @@ final class Screen {
         /** Adds a producer's new fields to {@link #dataset}. */
         void adopt(Schema producers);
 
-
         /** See {@link Sendable}. */
         default void requireSendable(Change change) {}
 
@@ -228,7 +227,6 @@ final class Screen {
                             + " --tombstones=skip");
         }
     }
-
 
     private void stopUnless(Check check, ConsumerRecord<byte[], byte[]> message, String doubt) {
         if (!options.confirmed().has(check)) {

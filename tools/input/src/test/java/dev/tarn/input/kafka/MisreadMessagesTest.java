@@ -252,7 +252,20 @@ class MisreadMessagesTest implements Screen.Schemas {
     private List<String> feed(Confirmed confirmed) {
         WriteRules rules = new WriteRules(mode, List.of(), List.of(), 0, null, null, null);
         Ingest.Options options = new Ingest.Options(
-                "t", Map.of(), avro, null, keys, tombstones, rules, List.of(), null, true, true, false, false, confirmed);
+                "t",
+                Map.of(),
+                avro,
+                null,
+                keys,
+                tombstones,
+                rules,
+                List.of(),
+                null,
+                true,
+                true,
+                false,
+                false,
+                confirmed);
 
         Screen screen = new Screen(
                 options,
@@ -284,7 +297,6 @@ class MisreadMessagesTest implements Screen.Schemas {
     public Dataset dataset() {
         return dataset;
     }
-
 
     @Override
     public long catchUp(int partition) {

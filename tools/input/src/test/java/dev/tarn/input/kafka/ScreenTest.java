@@ -262,7 +262,20 @@ class ScreenTest implements Screen.Schemas {
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
         var merging = new Ingest.Options(
-                "t", Map.of(), List.of(), null, null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
+                "t",
+                Map.of(),
+                List.of(),
+                null,
+                null,
+                null,
+                merge,
+                List.of(),
+                null,
+                true,
+                true,
+                false,
+                false,
+                Confirmed.NONE);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE))
                         .decode(tombstone))
