@@ -1,5 +1,6 @@
 package dev.tarn.push.feed;
 
+import dev.tarn.proto.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FileRunTest {
-    private final Dataset.Builder dataset = Dataset.newBuilder();
+    private final Dataset.Builder dataset = Dataset.newBuilder().addVersions(Version.getDefaultInstance());
     private Feed feed = Feed.newBuilder()
             .setName("hourly")
             .setEpoch(1)

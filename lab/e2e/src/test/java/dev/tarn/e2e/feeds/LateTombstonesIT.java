@@ -16,10 +16,10 @@ class LateTombstonesIT extends FedDataset {
     private static final String BY_TIMESTAMP = " --tombstones=timestamp";
 
     @ParameterizedTest
-    @CsvSource({"push, --as-of now", "push, --as-of now --patch", "write, --feed other --run 1"})
+    @CsvSource({"push, --as-of CUT", "push, --as-of CUT --patch", "write, --feed other --run 1"})
     void aLateTombstoneDeletesNoRowFromElsewhereUnasked(String command, String options) throws Exception {
         feedARow("tomb-" + options.length());
-        tarn(command + " NAME " + madeAgain() + " " + options);
+        tarn(command + " NAME " + madeAgain() + " " + options.replace("CUT", cluster.cut(name)));
         if (command.equals("write")) {
             tarn("feeds NAME --forget other");
         }
