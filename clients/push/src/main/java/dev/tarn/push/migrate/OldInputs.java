@@ -48,8 +48,9 @@ public final class OldInputs {
             throw run.isLower(feed, highest.getAsLong());
         }
         if (highest.isEmpty() && !confirmed.has(Check.REPEATED_INPUT, run.number())) {
+            requireOtherBytes(feed.build(), run, isFirst);
             dataset.getFeedsList().stream()
-                    .filter(old -> FeedRules.isUnnamed(old) || old.getName().equals(feed.getName()))
+                    .filter(FeedRules::isUnnamed)
                     .forEach(old -> requireOtherBytes(old, run, isFirst));
         }
     }

@@ -1,12 +1,12 @@
 package dev.tarn.push.feed;
 
-import dev.tarn.proto.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
 import java.util.stream.IntStream;
