@@ -17,30 +17,66 @@ Servers don't check that layer as they check writes, so it needs the admin right
 
 Two other places for those keys were weighed. In the stream before the cut, compaction would drop them for a later put that the restore hides. In the push itself, servers would have to turn them into a checkpoint before the push could even be previewed.
 
-## Feeds
+## One cut, and a record that a controller owns
 
-Marks belong to the stream and not to a version, so they can't go back in the same step as the rows. The order that works is this:
+### What was wrong
 
-1. Each feed gets a new epoch and is paused.
-2. Each partition gets a record with the backup's marks under that epoch. It also silences the senders of the old epoch, wherever they are.
-3. The push takes its cut. Had that come first, a write between the cut and the record would count, and then be sent again.
-4. Once it is served, the earlier versions are retired, and the feeds resume.
+Up to release 0.5.0 the command conducted a restore from its own process. It took a cut, read the whole backup for its marks, and again for its ids, began and aborted a push as a test of room, set the feeds back, and began a second push.
+It then searched the stream for writes since its first cut, and sometimes began a third push there. So a restore had two possible instants, and unrelated traffic chose between them
+([S1360](bugs/S1360-restore-discards-writes-after-its-start.md), [S1501](bugs/S1501-restore-drops-a-later-patch.md)). Setting the feeds back overwrote their marks, so nothing could undo it ([H426](bugs/H426-a-refused-restore.md)). The simulation ran none of this.
 
-Reading the backup comes before all of that, so the command also takes a cut at its start. If other writes came since, and none of them would count twice, the push begins again at that cut.
-A replica passes the record of step 2, and a message that is sent again, only once its control state shows the step before.
+### The design
 
-A crash leaves the feeds paused, and the command can be repeated. No message ever counts twice in a version that is kept.
+`RestoreRules` lists the stages. `RestoreJob` is the command's side, which never blocks, so the simulation runs it. Only the reading and encoding of the file stay in the command, since they use a server's classes and threads.
 
-Partitions of a grown dataset that share a stream are scanned at different positions, and so have different marks, while the stream has one set. Such a backup is exact only if its feeds were idle. Holding the siblings at one position would cure that.
+Marks belong to the stream and not to a version, so they can't go back in the same step as the rows. They now go back afterwards, and nothing is destroyed before the backup is served. One operation of replicas does all of it:
+a record can begin an epoch with a copy of other marks (`MarkTable.takeOver`). It depends on the log alone, and a second copy changes nothing.
+
+1. The ids go into the stream. Each feed is paused in a new epoch.
+2. One record for each partition begins that epoch with the feed's own marks, which silences its senders. The same record has the backup's marks, under spare feed indexes.
+3. The push takes the only cut. Had that come first, a feed's write between the cut and the record would count, and then be sent again.
+4. Once the healthy regions serve the push, the earlier versions are retired. A controller begins another epoch with the spare marks, and wakes the feeds.
+
+An undo appends the start of the held epoch, in case the command died first, and wakes the feeds. A sender treats the new epoch as the old one, but resumes from the marks, since its last writes were acknowledged without counting.
+The records that begin epochs are derived from the control state, so accepting a loss appends them again. A replica passes such a record, and a message that is sent again, only once its control state shows the step before.
+
+A patch that is older than the cut would be served and then dropped, so it is aborted. The stream is not trimmed during a restore, since a new dataset has the backup's marks before it has a feed.
+
+### The options
+
+No option was measured, and only the last was built. The others were followed through the code.
+
+| Option | Verdict |
+|---|---|
+| [A placeholder push](trials/restore-holds-feeds.patch) that asks feeds to wait | A third mechanism beside the two cuts. A sender that is already running doesn't stop |
+| Set the marks back first, as before, and give the old ones back at an abort | The controller must fetch the old marks from replicas, and store them before it overwrites them. The feed then looks restored, so its consumer group and Spark's checks change their meaning after a restore that never happened |
+| Close the epoch, and reopen it at an abort | A sender that missed both steps could move a mark past the writes that were ignored in between |
+| Let feeds run on, and have the restored version ignore their writes by an origin | The best for users, since no feed would wait. But an ignored write still leaves its id, so its resend would be taken for a repeat and lost. Patches from the time of the load would need the origin too |
+| Keep the backup's marks in a record that only the controller reads | A loss could take that record from beneath a served backup. As ordinary marks below the cut, they are noted at trims and handed over at losses like any others |
+| **Copy marks in the replicas** | Chosen. The controller needs no marks, and every step can be repeated |
+
+### The backup's notes
+
+The cut can come early only if the marks and ids can be read without the rows. A first guess was that the marks were at the file's head already. They were at the head of each partition, so finding them read the whole file.
+Putting them first would have meant copying all rows once more, since they are known only at the end of the scan. So they follow the rows, and the header says where. That also finds a file that is cut short before any feed waits.
+The items are the same, so release 0.5.0 reads such a file. An older backup is read whole for its marks and for its ids, and its cut comes later.
+
+The time before the cut can't be removed, since even the JVM's start is such a window. The command therefore announces its cut, and names a version that came since it began.
+
+### What it costs
+
+Feeds wait from the cut until the backup is served, as before, and for a minute after a kill. A restore that is refused for lack of room, or finds a damaged block, now pauses them for a moment, so a running `tarn write --feed` must be run again.
+An undone restore leaves its spare marks in each replica until the next restore. A backup that is made while feeds wait has no marks.
 
 ## Groups
 
-Each member's backup is pushed and held, and one control record then serves them all. Every member needs a backup, and all must be of the same full pushes, since a restore must not mix two models either.
+One control record holds the feeds of all members, and each member has its own record under the restore's id. Each backup is pushed and held, and one control record then serves them all. If a member's record ends, a controller undoes the others.
+Every member needs a backup, and all must be of the same full pushes, since a restore must not mix two models either.
 An export therefore names the number under which its group's pushes were first served. Restores have no HTTP or Python call, because those interfaces take no files.
 
 ## How long it takes
 
-`trials/operation-times.sh` ran once, with one region, one server and the command all on three cores of a busy machine, and files in memory. Rows have 200 bytes. Each time includes the command's start, which takes over a second.
+`trials/operation-times.sh` ran once, before restores had a record, with one region, one server and the command all on three cores of a busy machine, and files in memory. Rows have 200 bytes. Each time includes the command's start, which takes over a second.
 
 | Step | 10,000 rows | A million rows |
 |---|--:|--:|

@@ -2,14 +2,11 @@
 
 **Found by** a model, which admitted it in release 0.4.0.
 
-**Cause.** The restore paused and rewound the feeds before it had read the backup, or asked for room.
+**Cause.** The command paused the feeds and overwrote their marks, and only the same command could wake them.
 
-**Fix.** All that needs no cut now comes first, for all members of a group: it tries the admin right, refuses a canary, reads the whole backup, and begins and aborts a push of its size.
+**The first fix, which was partial.** The command rehearsed all that might fail: it read the whole backup, and began and aborted a push of its size. That did nothing for a kill, and made the cut late ([S1360](S1360-restore-discards-writes-after-its-start.md)).
 
-**Open.** A restore that is killed or fails while it loads still leaves the feeds waiting until it is run again. The rewind replaces the marks that the served rows have, so an undo would have to save those first. That was not tried.
+**Fix.** [A controller undoes the restore](../restores.md#one-cut-and-a-record-that-a-controller-owns), and the feeds keep their marks until the backup is served. `tarn write --feed` waits long enough for that.
+Feeds that release 0.5.0 left paused have lost their marks, so they stay paused until a restore is served.
 
-**Cost.** A restore over feeds leaves one aborted push in the dataset's list.
-
-**Test.** `AwkwardRestoresIT.aBackupThatIsCutShortOrHasNoRoomLeavesTheFeedsRunning`, in which the room is that for running pushes. `OpenLoadsIT.feedsGoOnAfterAKilledRestore` is expected to fail.
-
-The first test fails at `890358b6` for the room. A backup that was cut short was refused in time there too.
+**Tests.** `RestoreStagesTest.aKilledCommandLeavesNoFeedWaiting`, `RestoreSchedulesTest`, `SlowRestoreIT.damageThatIsFoundAfterTheCutLeavesTheFeedsAsTheyWere`, and `OpenLoadsIT.feedsGoOnAfterAKilledRestore`, which was expected to fail.

@@ -14,3 +14,5 @@ The inference stays for backups of earlier releases, which have nothing better.
 **A pushed backup.** `tarn push` brought the ids only into a dataset with writes, as a reviewer, a model, noted. It now always does, without marking the dataset as streamed. `BackupIdsIT.aPushedBackupBringsItsIdsIntoADatasetWithoutWrites` tests it.
 
 The tests of the latest fix fail at `890358b6`, which lacks it.
+
+**The limit that stays.** A backup from before release 0.5.0 has no ids, and nothing can supply them. Refusing it would hurt in a disaster, so a new backup is a step of the upgrade. `SlowRestoreIT.aRetryCountsOnceMoreAfterABackupWithoutIds` tests the stated behaviour.

@@ -7,6 +7,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
@@ -95,17 +96,16 @@ public final class AsOf {
         });
     }
 
-    /** For a restore, which discards all streamed writes that the backup isn't known to have. */
-    public static AsOf restoring(Exported backup) {
-        return restoring(backup, NOW);
-    }
-
-    /** The same, but the writes after that cut count on top. */
-    public static AsOf restoring(Exported backup, AsOf cut) {
-        return new AsOf((client, dataset) -> discardingAllBut(backup, cut)
+    /** For a restore's push, which discards all streamed writes that the backup isn't known to have. See {@link RestoreJob}. */
+    static AsOf restoring(Exported backup, long restoreId, List<Feed> feeds) {
+        return new AsOf((client, dataset) -> discardingAllBut(backup, NOW)
                 .request(client, dataset)
-                .thenApply(begin ->
-                        begin.toBuilder().clearRowCuts().setOfRestore(true).build()));
+                .thenApply(begin -> begin.toBuilder()
+                        .clearRowCuts()
+                        .setOfRestore(true)
+                        .setRestoreId(restoreId)
+                        .addAllRestoredFeeds(feeds)
+                        .build()));
     }
 
     private static AsOf discardingAllBut(Exported backup, AsOf cut) {

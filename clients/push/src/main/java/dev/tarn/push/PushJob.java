@@ -496,6 +496,16 @@ public final class PushJob {
         return admin.abortPush(name(), target.pushId(), reason).runAfterBoth(layerEnded, () -> {});
     }
 
+    /** For a push that another command aborts. Its tasks in this process fail, and it no longer shows that it is alive. */
+    void stopWriting(String reason) {
+        writing = false;
+        stop(aborted(reason));
+        PushJob layer = deltas;
+        if (layer != null) {
+            layer.stopWriting(reason);
+        }
+    }
+
     /** Completes with the reason if the push ends while its tasks write. Tasks in other processes must then be stopped. */
     public CompletableFuture<TarnException> whenStopped() {
         return stopped.copy();

@@ -285,7 +285,7 @@ final class BatchNotes {
         }
         Noted previous = entry.getValue();
         boolean hasGoneOn =
-                Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.isOf(epoch));
+                Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.leadsTo(epoch));
         boolean isInBackup = FeedRewind.backupsOf(feed).stream().anyMatch(previous::isIn);
         if (!hasGoneOn && !isInBackup) {
             require(
@@ -306,7 +306,7 @@ final class BatchNotes {
         var previous = list().lowerEntry(batch);
         if (previous != null
                 && previous.getValue().datasets.contains(datasetId)
-                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))) {
+                && previous.getValue().rounds.stream().anyMatch(round -> round.leadsTo(epoch))) {
             require(
                     Check.LOST_BATCHES,
                     Check.tag(datasetId, epoch.generation()),
@@ -363,7 +363,7 @@ final class BatchNotes {
         }
         // The backup's marks keep out the part of the batch that it has, but only in the round that made them.
         Optional<Round> restored = own.rounds.stream()
-                .filter(round -> feed.feed().getRestored())
+                .filter(round -> feed.feed().getRestored() || round.leadsTo(feed))
                 .max(Comparator.comparingLong(Round::epoch))
                 .map(round -> new Round(feed.index(), feed.epoch(), round.source(), round.number()));
         Round mine = restored.orElseGet(fresh);

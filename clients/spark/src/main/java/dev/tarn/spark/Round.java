@@ -25,4 +25,9 @@ record Round(int feed, long epoch, int source, long number) implements Serializa
     boolean isOf(FeedEpoch other) {
         return feed == other.index() && epoch == other.epoch();
     }
+
+    /** Whether that epoch has this round's marks. */
+    boolean leadsTo(FeedEpoch other) {
+        return other.continues(feed, epoch);
+    }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
+import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Origins;
@@ -18,8 +19,11 @@ import java.util.TreeMap;
 
 /** One partition's marks: for each source of each feed, the highest position that has counted. For one thread at a time. */
 public final class MarkTable {
-    /** Of the mark with which a restore begins an epoch in each partition. */
+    /** Of the mark that says that an epoch has all of its backup's marks. */
     public static final int NO_SOURCE = -1;
+
+    /** Of the mark with which a restore begins an epoch in each partition. */
+    public static final int BEGINNING = -2;
 
     /** Of positions. */
     public static final Comparator<Iterable<Long>> ORDER = Comparators.lexicographical(Comparator.<Long>naturalOrder());
@@ -63,6 +67,9 @@ public final class MarkTable {
      * is missing. So neither a repeat nor a late write of a replaced sender does harm.
      */
     public boolean admit(Mark write) {
+        if (write.hasMarksFrom()) {
+            return takeOver(write).getMarksCount() > 0;
+        }
         Epoch epoch = feeds.get(write.getFeed());
         if (epoch != null && epoch.number > write.getEpoch()) {
             return false;
@@ -70,6 +77,49 @@ public final class MarkTable {
         List<Long> mark = position(write.getFeed(), write.getEpoch(), write.getSource());
         boolean follows = ORDER.compare(write.getPreviousList(), mark) <= 0 || (partial && mark.isEmpty());
         return follows && raise(write);
+    }
+
+    /**
+     * Begins an epoch with the marks that its first one names, and returns all that has moved. Writes of earlier epochs count no more.
+     * A second copy changes nothing.
+     */
+    public Marks takeOver(Mark first) {
+        Epoch own = feeds.get(first.getFeed());
+        if (own != null && (own.number > first.getEpoch() || hasBegun(first.getFeed(), first.getEpoch()))) {
+            return Marks.getDefaultInstance();
+        }
+        Mark begun = first.toBuilder().clearMarksFrom().build();
+        Marks.Builder moved = Marks.newBuilder().addMarks(begun);
+        MarksFrom from = first.getMarksFrom();
+        if (from.getFeed() != first.getFeed()) {
+            // A higher epoch empties the spare index.
+            moved.addMarks(begun.toBuilder().setFeed(from.getFeed()).setEpoch(from.getLastEpoch() + 1));
+        }
+        moved.addAllMarks(takenBy(first));
+        lost.forEach((below, then) -> moved.addLostBuilder().setBelow(below).addAllMarks(then.takenBy(first)));
+        add(moved.build());
+        return moved.build();
+    }
+
+    private List<Mark> takenBy(Mark first) {
+        MarksFrom from = first.getMarksFrom();
+        Epoch epoch = feeds.get(from.getFeed());
+        return epoch == null || epoch.number < from.getFirstEpoch() || epoch.number > from.getLastEpoch()
+                ? List.of()
+                : epoch.sources.values().stream()
+                        .filter(mark -> mark.getSource() != BEGINNING)
+                        .map(mark -> mark.toBuilder()
+                                .setFeed(first.getFeed())
+                                .setEpoch(first.getEpoch())
+                                .clearPrevious()
+                                .clearGeneration()
+                                .build())
+                        .toList();
+    }
+
+    /** Whether the record with which a restore begins that epoch has come. */
+    public boolean hasBegun(int feed, long epoch) {
+        return !position(feed, epoch, BEGINNING).isEmpty();
     }
 
     /** The {@link Origins} of the copies of this write that the log has lost. Each generation can have one. */
@@ -105,6 +155,7 @@ public final class MarkTable {
     public Optional<List<Long>> lookUp(int index, Feed feed, int source) {
         List<Long> mark = position(index, feed.getEpoch(), source);
         boolean unknown = feed.getTrust() == Feed.Trust.LOST
+                || (feed.hasMarksFrom() && !hasBegun(index, feed.getEpoch()))
                 || (feed.getRestored()
                         && position(index, feed.getEpoch(), NO_SOURCE).isEmpty())
                 || (partial && mark.isEmpty() && feed.getTrust() != Feed.Trust.WHOLE);
@@ -116,7 +167,7 @@ public final class MarkTable {
         Epoch known = feeds.get(feed);
         return known == null || known.number != epoch
                 ? Set.of()
-                : Sets.difference(known.sources.keySet(), Set.of(NO_SOURCE));
+                : Sets.difference(known.sources.keySet(), Set.of(NO_SOURCE, BEGINNING));
     }
 
     private List<Long> position(int feed, long epoch, int source) {

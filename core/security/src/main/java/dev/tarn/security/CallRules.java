@@ -88,7 +88,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         }
         boolean isWriters = command.hasReleaseGroup() || command.hasAbortPush();
         command.getMembersList().forEach(member -> caller.require(isWriters ? Right.WRITE : Right.ADMIN, member));
-        if (command.getMembersCount() > 0 && (isWriters || command.hasRollBackFrom() || command.hasDeleteGroup())) {
+        if (command.getMembersCount() > 0
+                && (isWriters || command.hasRollBackFrom() || command.hasBeginRestore() || command.hasDeleteGroup())) {
             // Only creating a group needs a right on its name, which no dataset can then have.
             return;
         }
@@ -123,6 +124,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RETIRE_FORMER,
                     RETIRE_REPEATED,
                     ADVANCE_GROWTH,
+                    ADVANCE_RESTORE,
                     RESEAL_PUSH,
                     MEND_REWRITE,
                     LOSS_MARKED -> caller.requireNode();
@@ -135,6 +137,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     CREATE_GROUP,
                     RENEW_REVISION,
                     RETIRE_BELOW,
+                    BEGIN_RESTORE,
+                    ABORT_RESTORE,
                     ROLL_BACK_FROM,
                     SET_QUOTA,
                     SET_REPLICAS,

@@ -110,7 +110,7 @@ class ExportedEventsTest {
             backup.getWritesBuilder().setDatasetId(quiet.dataset().getId()).setBeforeMs(timeMs);
             quiet.runFor(2_000);
             putWithId(quiet, 2);
-            quiet.push(AsOf.restoring(backup.build()), 5);
+            quiet.push(quiet.beginRestore(backup.build()), 5);
             putWithId(quiet, 1);
             putWithId(quiet, 2);
             quiet.runFor(2_000);

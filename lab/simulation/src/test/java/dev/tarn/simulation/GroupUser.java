@@ -17,6 +17,7 @@ import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.RestoreJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
@@ -175,11 +176,22 @@ final class GroupUser {
             Member member, Oracle.Push data, AsOf asOf, Function<PushJob, CompletableFuture<TaskResult>> rows) {
         PushOptions options =
                 (data.patch() ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(data.label());
-        return commands.attempt("begin", PushJob.begin(client.tarn(), member.name, asOf, 0, options), true)
-                .flatMap(job -> commands.attempt("write", rows.apply(job), calm)
-                        .flatMap(task -> commands.attempt(
-                                "hold", job.commit(List.of(task), PushJob.Option.UNCHECKED, PushJob.Option.HOLD), calm))
-                        .map(_ -> new Held(job, member.current().after(data))));
+        return hold(
+                member,
+                data,
+                commands.attempt("begin", PushJob.begin(client.tarn(), member.name, asOf, 0, options), true),
+                rows);
+    }
+
+    private Optional<Held> hold(
+            Member member,
+            Oracle.Push data,
+            Optional<PushJob> begun,
+            Function<PushJob, CompletableFuture<TaskResult>> rows) {
+        return begun.flatMap(job -> commands.attempt("write", rows.apply(job), calm)
+                .flatMap(task -> commands.attempt(
+                        "hold", job.commit(List.of(task), PushJob.Option.UNCHECKED, PushJob.Option.HOLD), calm))
+                .map(_ -> new Held(job, member.current().after(data))));
     }
 
     private void serve(String what, List<Member> pushed, Function<Member, Optional<Held>> push) {
@@ -245,11 +257,18 @@ final class GroupUser {
             backups = whole ? next : backups;
             return;
         }
+        Map<Member, RestoreJob.Part> parts =
+                Maps.toMap(members, member -> backups.get(member).part(describe(member), false));
+        RestoreJob restore = new RestoreJob(client.tarn(), List.copyOf(parts.values()));
+        if (commands.attempt("begin", restore.hold(true), calm).isEmpty()) {
+            return;
+        }
         serve("restore", members, member -> {
             SimBackup backup = backups.get(member);
             var data = new Oracle.Push(
                     "restore " + ranks, false, backup.meaning.of().label(), member.now(), Map.of(), backup.meaning);
-            return hold(member, data, backup.restoring(), backup::writeTo);
+            return hold(
+                    member, data, commands.attempt("begin", restore.begin(parts.get(member)), calm), backup::writeTo);
         });
         sendAgain(world.pick(members));
     }

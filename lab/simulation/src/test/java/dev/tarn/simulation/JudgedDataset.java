@@ -10,6 +10,7 @@ import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.push.RestoreJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.simulation.Oracle.Version;
@@ -46,7 +47,7 @@ final class JudgedDataset {
     Optional<UserGuards> guards = Optional.empty();
 
     private final World world;
-    private final SimClient client;
+    final SimClient client;
     private final UserCommands commands;
     private final ListedVersions listed;
     private int ranks;
@@ -135,14 +136,19 @@ final class JudgedDataset {
         return write(false, current().label(), current().pushes().getFirst().rows(), false, calm);
     }
 
-    Optional<Written> writeBackup(boolean pushed) {
+    /** A member without a backup can still be held by its group's restore. */
+    RestoreJob.Part part() {
+        return (backup == null ? new SimBackup(null) : backup).part(describe(), false);
+    }
+
+    /** @param restore null for a backup that is pushed */
+    Optional<Written> writeBackup(RestoreJob restore) {
+        boolean pushed = restore == null;
         Oracle.Backup saved = backup.meaning;
         var meaning = new Oracle.Backup(saved.of(), saved.writes(), pushed, saved.file());
         var data = new Oracle.Push(
                 "restore " + ++commands.rowsPushed, false, saved.of().label(), nextCut(), Map.of(), meaning);
-        Optional<AsOf> asOf =
-                pushed ? commands.freshCut(client, name).map(backup::pushing) : Optional.of(backup.restoring());
-        return asOf.flatMap(moment -> begin(data, moment, true))
+        return (pushed ? begin(data, backup.pushing(), true) : commands.attempt("begin", restore.begin(part()), true))
                 .flatMap(job -> seal(new Written(job, data, null), backup.writeTo(job), true));
     }
 

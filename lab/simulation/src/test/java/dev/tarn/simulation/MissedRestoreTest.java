@@ -3,15 +3,9 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.RecordWrite;
-import dev.tarn.client.Write;
-import dev.tarn.log.MarkRecords;
-import dev.tarn.proto.Command;
-import dev.tarn.proto.Feed;
-import dev.tarn.proto.Mark;
-import dev.tarn.proto.PutFeed;
-import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.feed.Marker;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
@@ -34,6 +28,7 @@ class MissedRestoreTest {
             quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(first)))
                     .requireSaved();
             quiet.runFor(2_000);
+            SimBackup backup = quiet.backUp();
             long before = States.currentVersion(quiet.dataset()).getNumber();
             SimServer late = quiet.world.line("west", 0).getLast();
             Faults faults = new Faults(quiet.world);
@@ -45,7 +40,7 @@ class MissedRestoreTest {
                     .toList();
             faults.cut("to the late server", (from, to) -> silent.contains(from) && to.equals(late.machine()), 40_000);
 
-            restoreAndSendAgain(quiet);
+            restoreAndSendAgain(quiet, backup);
             quiet.runFor(wakesMs - quiet.world.scheduler.nowMs());
 
             for (int i = 0; i < 1_500; i++) {
@@ -59,46 +54,10 @@ class MissedRestoreTest {
         });
     }
 
-    /** The steps of `tarn restore`, with a push in place of the backup. */
-    private static void restoreAndSendAgain(Quiet quiet) {
-        Feed paused = Feed.newBuilder()
-                .setName("feed")
-                .setEpoch(2)
-                .setRestored(true)
-                .setPaused(true)
-                .build();
-        put(quiet, paused);
-        Mark begun = Mark.newBuilder()
-                .setEpoch(2)
-                .setSource(MarkTable.NO_SOURCE)
-                .addPosition(0)
-                .build();
-        quiet.await(quiet.world.log.save(quiet.stream(), 0, MarkRecords.passing(quiet.dataset(), List.of(begun))));
-        quiet.push(quiet.cut(), 2_000);
-        submit(
-                quiet,
-                Command.newBuilder()
-                        .setRetireBelow(States.currentVersion(quiet.dataset()).getNumber()));
-        put(quiet, paused.toBuilder().clearPaused().build());
-
+    private static void restoreAndSendAgain(Quiet quiet, SimBackup backup) {
+        PushJob job = quiet.await(SimBackup.beginRestore(quiet.client, backup.part(quiet.dataset(), true)));
+        quiet.push(job, 2_000);
         byte[] value = DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(SENT_AGAIN));
-        Write write = new Marker(quiet.dataset().getSpec(), 0, 2, 0)
-                .mark(Change.put(Keys.bytes(1), value), 0)
-                .write();
-        quiet.await(quiet.client.tarn().raw(Rows.DATASET).writeAsync(List.of(write), null))
-                .requireSaved();
-    }
-
-    private static void put(Quiet quiet, Feed feed) {
-        submit(
-                quiet,
-                Command.newBuilder()
-                        .setPutFeed(PutFeed.newBuilder()
-                                .setBefore(quiet.dataset().getFeeds(0))
-                                .setAfter(feed)));
-    }
-
-    private static void submit(Quiet quiet, Command.Builder command) {
-        quiet.await(quiet.admin().submit(command.setDataset(Rows.DATASET).build()));
+        new SimFeed(quiet.world, quiet.client, Rows.DATASET, null).send(List.of(Change.put(Keys.bytes(1), value)), 0);
     }
 }

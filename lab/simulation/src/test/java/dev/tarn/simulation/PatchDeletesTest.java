@@ -67,9 +67,7 @@ class PatchDeletesTest {
         assertOlderPutReads(OLDER, quiet -> {
             delete(quiet, beginPatch(quiet));
             pushAnotherKey(
-                    quiet,
-                    quiet.begin(
-                            AsOf.restoring(Exported.newBuilder().setAsOfMs(0).build())));
+                    quiet, quiet.beginRestore(Exported.newBuilder().setAsOfMs(0).build()));
         });
     }
 
@@ -88,7 +86,7 @@ class PatchDeletesTest {
     void soDoesOneThatHasAnEarlierDeleteOfTheKey(boolean pushedOver) {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
+            pushBackupWithDelete(quiet, quiet.begin(AsOf.DEFAULT), OLDER - 1);
             if (pushedOver) {
                 pushAnotherKey(quiet, quiet.begin(quiet.cut()));
             }
@@ -99,7 +97,7 @@ class PatchDeletesTest {
     void itsDeletesAreWrittenBackWithIt() {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
+            pushBackupWithDelete(quiet, quiet.begin(AsOf.DEFAULT), OLDER - 1);
             WriteBackTest.assertOutlastsLosses(quiet, PushKind.DELTAS);
         });
     }
@@ -109,7 +107,7 @@ class PatchDeletesTest {
         assertOlderPutReads(OLDER, quiet -> {
             delete(quiet, beginPatch(quiet));
             pushBackupWithDelete(
-                    quiet, AsOf.restoring(Exported.newBuilder().setAsOfMs(0).build()), OLDER - 1);
+                    quiet, quiet.beginRestore(Exported.newBuilder().setAsOfMs(0).build()), OLDER - 1);
         });
     }
 
@@ -122,7 +120,7 @@ class PatchDeletesTest {
                     DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(OLDER)));
             pushBackup(
                     quiet,
-                    AsOf.DEFAULT,
+                    quiet.begin(AsOf.DEFAULT),
                     Delta.newBuilder()
                             .setHidesBase(true)
                             .setOrder(OLDER)
@@ -169,15 +167,14 @@ class PatchDeletesTest {
         quiet.await(quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).activate(null, null, null));
     }
 
-    private static void pushBackupWithDelete(Quiet quiet, AsOf asOf, long order) {
+    private static void pushBackupWithDelete(Quiet quiet, PushJob backup, long order) {
         pushBackup(
                 quiet,
-                asOf,
+                backup,
                 Delta.newBuilder().setHidesBase(true).setOrder(order).setDeletedOrder(order));
     }
 
-    private static void pushBackup(Quiet quiet, AsOf asOf, Delta.Builder delta) {
-        PushJob backup = quiet.begin(asOf);
+    private static void pushBackup(Quiet quiet, PushJob backup, Delta.Builder delta) {
         PushJob layer = quiet.await(backup.beginDeltas());
         TaskWriter task = layer.newTask(1 << 20);
         RestoredKeys deltas = new RestoredKeys(

@@ -10,6 +10,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.control.States;
@@ -18,6 +19,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.RestoreJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
@@ -26,6 +28,7 @@ import dev.tarn.verify.history.Keys;
 import dev.tarn.verify.traffic.FreshCut;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -151,7 +154,11 @@ final class Quiet {
 
     /** Of keys 0 to 7. */
     void push(AsOf asOf, long stamp) {
-        Written push = write(asOf, stamp);
+        push(begin(asOf), stamp);
+    }
+
+    void push(PushJob job, long stamp) {
+        Written push = write(job, stamp);
         await(push.job.seal(push.tasks));
         await(push.job.awaitDone());
     }
@@ -201,9 +208,14 @@ final class Quiet {
         return backup;
     }
 
+    /** It leaves the feeds. */
+    PushJob beginRestore(Exported backup) {
+        return await(SimBackup.beginRestore(client, new RestoreJob.Part(dataset(), backup, Optional.empty(), 0)));
+    }
+
     void restore(SimBackup backup) {
         await(backup.carryIds(client, dataset()));
-        PushJob job = begin(backup.restoring());
+        PushJob job = await(SimBackup.beginRestore(client, backup.part(dataset(), false)));
         await(job.seal(List.of(await(backup.writeTo(job))), PushJob.Option.UNCHECKED));
         await(job.awaitDone());
     }

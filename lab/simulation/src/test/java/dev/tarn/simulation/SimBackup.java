@@ -15,14 +15,17 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.BackupIds;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.RestoreJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.server.layer.RestoredKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes and restores a backup by the steps of the commands, which can't run here because they block. */
+/** A backup in memory, in place of the file that the commands write and read. */
 final class SimBackup {
     final Oracle.Backup meaning;
     private final List<KeptKey> keys = new ArrayList<>();
@@ -34,7 +37,9 @@ final class SimBackup {
 
     CompletableFuture<Boolean> take(World world, SimClient client, Dataset dataset, long version, Session writes) {
         mark.getWritesBuilder().setDatasetId(dataset.getId());
-        States.version(dataset, version).ifPresent(kept -> mark.addAllDiscards(Discards.of(dataset, kept)));
+        States.version(dataset, version)
+                .ifPresent(
+                        kept -> mark.addAllDiscards(Discards.of(dataset, kept)).setLabel(kept.getLabel()));
         States.version(dataset, version)
                 .ifPresent(kept -> mark.mergeFrom(AsOf.eventsOf(client.admin().state(), dataset, kept.getPushId())
                         .build()));
@@ -78,16 +83,38 @@ final class SimBackup {
         mark.setVersion(version).setStreamed(streamed);
     }
 
-    AsOf restoring() {
-        return AsOf.restoring(mark.setAsOfMs(0).build());
+    /** @param rewinds whether the dataset's feeds go back */
+    RestoreJob.Part part(Dataset dataset, boolean rewinds) {
+        return new RestoreJob.Part(
+                dataset,
+                mark.setAsOfMs(0).build(),
+                rewinds ? Optional.of(feeds(dataset).orElseThrow()) : Optional.empty(),
+                0);
+    }
+
+    boolean hasMarksOf(Dataset dataset) {
+        return feeds(dataset).isPresent();
+    }
+
+    private Optional<FeedRewind> feeds(Dataset dataset) {
+        return FeedRewind.of(
+                dataset.getSpec(),
+                mark.getWrites(),
+                keys.stream().filter(KeptKey::hasMarks).map(KeptKey::getMarks).toList());
+    }
+
+    /** Of a dataset that is in no group, up to its cut. */
+    static CompletableFuture<PushJob> beginRestore(SimClient client, RestoreJob.Part part) {
+        RestoreJob restore = new RestoreJob(client.tarn(), List.of(part));
+        return restore.hold(true).thenCompose(_ -> restore.begin(part));
     }
 
     AsOf pushing(AsOf cut) {
         return cut.withEventsOf(mark.setAsOfMs(0).build());
     }
 
-    /** Call it before {@link #restoring}. */
-    CompletableFuture<?> carryIds(SimClient client, Dataset dataset) {
+    /** Call it before {@link #part}. */
+    CompletableFuture<Exported.Builder> carryIds(SimClient client, Dataset dataset) {
         BackupIds ids = new BackupIds(client.tarn(), dataset, ErasedKeys.NONE);
         CompletableFuture<?> added = CompletableFuture.completedFuture(null);
         for (KeptKey key : keys) {

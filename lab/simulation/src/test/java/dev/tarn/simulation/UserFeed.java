@@ -110,7 +110,10 @@ final class UserFeed {
     }
 
     private Change change(int index) {
-        Oracle.Write write = oracle.writes().get(index);
+        return change(dataset, oracle, oracle.writes().get(index));
+    }
+
+    static Change change(Dataset dataset, Oracle oracle, Oracle.Write write) {
         DatasetCodec codec = DatasetCodec.of(dataset);
         byte[] key = codec.keys().fromJava(write.key());
         Map<String, Object> fields = write.fields();

@@ -106,9 +106,9 @@ final class UserGuards {
                             .setRestoredAsShown(!source.getUnshownSchemasList().contains(id))
                             .build()));
         }
-        PushJob restore = require(PushJob.begin(client.tarn(), name, backup.restoring(), 0, labelled()));
-        require(backup.writeToNew(restore)
-                .thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
+        PushJob restore = require(SimBackup.beginRestore(
+                client, backup.part(require(client.admin().describe(name)), false)));
+        require(backup.writeToNew(restore).thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
 
         var begun = PushJob.begin(client.tarn(), name, AsOf.DEFAULT, 0, labelled());
         expect("undated push", begun, !dataset.oracle.writes().isEmpty(), "how recent its data is")

@@ -9,6 +9,7 @@ import dev.tarn.client.Admin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.RestoreJob;
 import dev.tarn.simulation.JudgedDataset.Written;
 import dev.tarn.simulation.Oracle.Version;
 import dev.tarn.simulation.WayBack.Served;
@@ -112,8 +113,15 @@ final class UserRollouts {
         if (calm
                 && party(one).stream().allMatch(each -> each.backup != null)
                 && haveOneLabel(party(one), each -> each.backup.meaning.of())) {
-            serve(one, write(party(one), each -> each.writeBackup(pushed)));
+            RestoreJob restore = pushed ? null : beginRestore(one);
+            serve(one, write(party(one), each -> each.writeBackup(restore)));
         }
+    }
+
+    private RestoreJob beginRestore(JudgedDataset one) {
+        RestoreJob restore = new RestoreJob(one.client.tarn(), Lists.transform(party(one), JudgedDataset::part));
+        commands.attempt("begin", restore.hold(true), true);
+        return restore;
     }
 
     private void createOrDeleteGroup() {
@@ -220,7 +228,8 @@ final class UserRollouts {
     }
 
     private void rollOutBesideStoppedRestore(JudgedDataset restored) {
-        Map<JudgedDataset, Written> left = write(List.of(restored), each -> each.writeBackup(false));
+        RestoreJob restore = beginRestore(restored);
+        Map<JudgedDataset, Written> left = write(List.of(restored), each -> each.writeBackup(restore));
         JudgedDataset other = datasets.get(1 - datasets.indexOf(restored));
         Map<JudgedDataset, Written> pushes =
                 write(List.of(other), each -> each.writePush(each.current().label(), true));
@@ -228,6 +237,7 @@ final class UserRollouts {
             activate(other, pushes, group.activate(null, null, null, WAIT));
         }
         abort(left);
+        commands.attempt("abort", restore.abort(), true);
     }
 
     /** A paused region mostly keeps the push from being served before the rollback. */

@@ -44,6 +44,7 @@ final class Janitor {
     private final Auditor auditor;
     private final StreamMarker marker;
     private final LedgerKeeper ledgers;
+    private final RestoreKeeper restores;
     private long sweptMs;
 
     /** Of topics: those with records that nothing in the state accounts for, and those whose copies are moving. */
@@ -68,6 +69,7 @@ final class Janitor {
         this.loop = loop;
         this.log = log;
         this.admin = admin;
+        this.restores = new RestoreKeeper(term, log, marker);
         this.sweptMs = loop.nowMs();
     }
 
@@ -80,6 +82,7 @@ final class Janitor {
         }
         auditor.tick();
         ledgers.tick();
+        restores.tick(loop.nowMs());
         if (loop.nowMs() - sweptMs < SWEEP_MS) {
             return;
         }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Activates the pushes that are ready, and aborts those that have failed or been abandoned, and retires old versions. */
 final class Pushes {
     private static final Logger LOG = LoggerFactory.getLogger(Pushes.class);
-    private static final long ABANDONED_AFTER_MS = 60_000;
+    static final long ABANDONED_AFTER_MS = 60_000;
 
     /** For a version that is kept only through a swap: reads that began before a swap have long ended. */
     private static final long SWAP_MS = 60_000;

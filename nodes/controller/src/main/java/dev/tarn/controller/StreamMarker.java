@@ -1,18 +1,24 @@
 package dev.tarn.controller;
 
 import dev.tarn.log.Log;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Mark;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.ControlFold;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** Appends the heartbeats that open a stream, and those that start its {@linkplain Generations generation} after an accepted loss. */
+/** Appends the heartbeats that open a stream, start its {@linkplain Generations generation} after an accepted loss, or end a restore. */
 record StreamMarker(Loop loop, Log log, Transport transport) {
     /** Its heartbeats let a log go on that holds the stream back, so they wait until writers have heard of the loss. Call it on the loop. */
     CompletableFuture<Long> markLoss(ControlLog control, Dataset dataset) {
@@ -27,6 +33,7 @@ record StreamMarker(Loop loop, Log log, Transport transport) {
                                     marked.getGenerationBuilder().addStarts(Generations.ownOffset(mark.offset())));
                             return new HandOvers(loop, transport, dataset, marked)
                                     .run(control.state(), marks.getFirst().appendTimeMs())
+                                    .thenCompose(_ -> beginEpochs(dataset))
                                     .thenComposeAsync(_ -> control.append(ControlFold.record(marked.build())), loop);
                         },
                         loop)
@@ -42,6 +49,16 @@ record StreamMarker(Loop loop, Log log, Transport transport) {
                             return control.state().getNextOffset();
                         }),
                         loop);
+    }
+
+    /** Appends the start of each epoch that a restore has begun. The log may have lost it, or the restore's command may have died first. */
+    CompletableFuture<?> beginEpochs(Dataset dataset) {
+        List<Mark> marks = FeedRules.beginnings(dataset);
+        byte[] record = MarkRecords.passing(dataset, marks);
+        return StreamMarks.all(
+                IntStream.range(0, marks.isEmpty() ? 0 : dataset.getSpec().getPartitions())
+                        .mapToObj(partition -> log.append(Topic.stream(dataset), partition, record))
+                        .toList());
     }
 
     /** Gives each partition of a large stream the first record that it needs. Leaders append what is still missing after a while. */

@@ -1,5 +1,10 @@
 package dev.tarn.input;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
@@ -8,6 +13,7 @@ import dev.tarn.proto.KeptKey;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -27,17 +34,22 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
 
 /**
  * All that a dataset had, as {@code tarn export} writes it to a {@code .backup} file. That is an Avro file of bytes, with
  * the definition in its metadata. Each item is a KeptKey, and an empty one ends it. A backup in parts has several such files.
+ *
+ * <p>Its <em>notes</em> are the feeds' marks and the write ids, which a restore needs before its cut. They follow the rows, and the metadata
+ * says where. Before release 0.6.0 they lay among the rows.
  */
 public record BackupFile(String name, List<Path> paths, Definition definition) {
     public static final String ENDING = ".backup";
     public static final Schema SCHEMA = Schema.create(Schema.Type.BYTES);
     static final String KEY = "tarn.backup";
+    private static final String NOTES_KEY = "tarn.notes";
     private static final int RUN_BYTES = 128 << 10;
     private static final int WHOLE_FORMAT = 1;
     /** The same for a part, which earlier releases would take for the whole. */
@@ -45,7 +57,27 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
     /** Some keys have event times of their own, which release 0.4.0 would drop. */
     private static final int FORMAT = 3;
 
+    public static boolean isNote(KeptKey item) {
+        return item.hasMarks() || item.hasWriteId();
+    }
+
+    /** Has the header of a finished file, which has so many bytes, name the block at which its notes begin. */
+    public static void locateNotes(Path file, int headerBytes, long position) throws IOException {
+        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+            byte[] header = new byte[headerBytes];
+            out.readFully(header);
+            out.seek(Bytes.indexOf(header, notesAt(0)));
+            out.write(notesAt(position));
+        }
+    }
+
+    /** It has a fixed width, and a prefix that nothing else in a header has. */
+    private static byte[] notesAt(long position) {
+        return (NOTES_KEY + "@" + HexFormat.of().toHexDigits(position)).getBytes(US_ASCII);
+    }
+
     public static void mark(Definition definition, Exported export, DataFileWriter<?> file) {
+        file.setMeta(NOTES_KEY, notesAt(0));
         file.setMeta(
                 KEY,
                 Definitions.newBuilder()
@@ -92,9 +124,21 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
     /** In the files' order, until the action returns false. */
     public void readWhile(Predicate<KeptKey> action) {
         for (Path path : paths) {
-            if (!readWhile(path, action)) {
+            if (!read(path, false, action)) {
                 return;
             }
+        }
+    }
+
+    /** Reads no rows, unless the file doesn't say where its notes are. Throws if it is cut short. */
+    public void readNotes(Consumer<KeptKey> action) {
+        for (Path path : paths) {
+            read(path, true, item -> {
+                if (isNote(item)) {
+                    action.accept(item);
+                }
+                return true;
+            });
         }
     }
 
@@ -136,7 +180,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
                         start.run();
                     }
                 });
-        readWhile(path, piece -> {
+        read(path, false, piece -> {
             keys.add(piece);
             return true;
         });
@@ -145,12 +189,12 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
         return running;
     }
 
-    private boolean readWhile(Path path, Predicate<KeptKey> action) {
-        return readWhile(path, paths.size() == 1 ? name : path.toString(), action);
-    }
-
-    private static boolean readWhile(Path path, String name, Predicate<KeptKey> action) {
+    private boolean read(Path path, boolean fromNotes, Predicate<KeptKey> action) {
+        String name = paths.size() == 1 ? this.name : path.toString();
         try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
+            if (fromNotes) {
+                skipToNotes(reader);
+            }
             for (ByteBuffer item : reader) {
                 if (!item.hasRemaining()) {
                     requireEnd(reader, path, name);
@@ -164,6 +208,19 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
             throw InputSource.unreadable(name, e);
         }
         throw new TarnException(ErrorCode.INVALID, name + " is cut short");
+    }
+
+    /** It stays at the start unless a block begins there. A tool that writes the blocks anew may have kept the metadata. */
+    private static void skipToNotes(DataFileReader<?> reader) throws IOException {
+        long start = reader.previousSync();
+        String place = Strings.nullToEmpty(reader.getMetaString(NOTES_KEY));
+        Long position = Longs.tryParse(place.substring(place.indexOf('@') + 1), 16);
+        if (position != null && position > start) {
+            reader.sync(position - DataFileConstants.SYNC_SIZE);
+            if (reader.previousSync() != position) {
+                reader.seek(start);
+            }
+        }
     }
 
     private static void requireEnd(DataFileReader<?> reader, Path path, String name) throws IOException {

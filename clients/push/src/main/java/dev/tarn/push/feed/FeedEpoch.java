@@ -5,6 +5,7 @@ import static dev.tarn.client.TarnClient.await;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.proto.PutFeed;
@@ -12,6 +13,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.RestoreRules;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -21,6 +24,8 @@ import java.util.function.Function;
  * @param generation see {@link FeedRules#generation}
  */
 public record FeedEpoch(int index, Feed feed, long generation) {
+    private static final Duration RESTORE_PATIENCE = Duration.ofSeconds(90);
+
     /** A feed as it is to be, and its index. */
     public record Placed(int index, Feed.Builder feed) {}
 
@@ -62,8 +67,11 @@ public record FeedEpoch(int index, Feed feed, long generation) {
             int index = placed.index;
             Feed before = FeedRules.at(dataset, index);
             Feed.Builder after = placed.feed;
-            if (after.getPaused() && (after.getEpoch() == before.getEpoch() || !after.getRestored())) {
+            if (after.getPaused() || RestoreRules.holdsFeeds(dataset)) {
                 throw waitsForRestore(dataset);
+            }
+            if (after.getEpoch() != before.getEpoch()) {
+                after.clearMarksFrom();
             }
             if (after.getEpoch() != before.getEpoch() && after.getTrust() != Feed.Trust.LOST) {
                 after.setTrust(FeedRules.trustOfNewEpoch(admin.state(), dataset));
@@ -83,11 +91,26 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         }
     }
 
+    /** For a command that would otherwise fail at once. It waits for as long as the controllers need to undo a restore that has died. */
+    public static void outwaitRestore(Admin admin, Dataset known, Consumer<String> notes) {
+        if (RestoreRules.holdsFeeds(current(admin, known))) {
+            notes.accept(waitsForRestore(current(admin, known)).getMessage() + ".");
+            await(admin.awaitState(
+                            state -> States.dataset(state, known.getId())
+                                    .filter(RestoreRules::holdsFeeds)
+                                    .isEmpty(),
+                            RESTORE_PATIENCE)
+                    .exceptionally(stillRunning -> admin.state()));
+        }
+    }
+
     public static TarnException waitsForRestore(Dataset dataset) {
         return new TarnException(
                 ErrorCode.UNAVAILABLE,
                 "The feed waits for a restore of " + dataset.getSpec().getName()
-                        + ". If that has failed, run `tarn restore` again");
+                        + (dataset.hasRestore()
+                                ? ""
+                                : ", which an earlier release left unfinished. Run `tarn restore` again"));
     }
 
     /** Throws CONFLICT unless the feed at that index is still as the given dataset has it. Blocks. */
@@ -128,13 +151,22 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         return feed.getEpoch();
     }
 
+    /** Whether this epoch has the marks of that one: it is the same, or only undone restores lie between. */
+    public boolean continues(int feedIndex, long earlier) {
+        return feedIndex == index && earlier >= FeedRules.firstEpoch(index, feed) && earlier <= epoch();
+    }
+
     /** Whether a sender must ask for its {@link FeedMarks} before it sends anything a second time. */
     public boolean mayLackMarks() {
         return mayLackMarks(feed, generation);
     }
 
     static boolean mayLackMarks(FeedOrBuilder feed, long generation) {
-        return feed.getTrust() != Feed.Trust.WHOLE && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0);
+        return switch (feed.getTrust()) {
+            case WHOLE -> feed.hasMarksFrom() && generation > 0;
+            case UNRECORDED -> generation > 0;
+            case MAY_BE_PARTIAL, LOST, UNRECOGNIZED -> true;
+        };
     }
 
     /** If not, writes that the log has acknowledged since may not have counted. */
@@ -146,7 +178,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
     }
 
     /** A forgotten feed's index is taken last, since that silences any sender that it still has. */
-    public static int indexFor(Dataset dataset, String name) {
+    public static int indexFor(DatasetOrBuilder dataset, String name) {
         if (name.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "A feed's name can't be empty");
         }

@@ -1,6 +1,7 @@
 package dev.tarn.push.feed;
 
 import com.google.common.hash.Hashing;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.WriteRules;
@@ -24,7 +25,7 @@ public final class FeedIds {
         scope = Hashing.murmur3_128()
                         .newHasher()
                         .putInt(restored ? feed.feed().getIdsIndex() : feed.index())
-                        .putLong(restored ? feed.feed().getIdsEpoch() : feed.epoch())
+                        .putLong(restored ? feed.feed().getIdsEpoch() : FeedRules.firstEpoch(feed.index(), feed.feed()))
                         .putLong(round)
                         .hash()
                         .asLong()

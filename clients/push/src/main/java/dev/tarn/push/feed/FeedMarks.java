@@ -2,6 +2,7 @@ package dev.tarn.push.feed;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.Admin;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
@@ -10,6 +11,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,14 +20,29 @@ import java.util.concurrent.Semaphore;
 /** What the servers know of how far a feed has come. A sender that resumes asks here, and stops if they can't tell. */
 public record FeedMarks(FeedEpoch epoch, List<MarkTable> partitions) {
     private static final int PARTITIONS_ASKED_AT_ONCE = 64;
+    private static final int TRIES = 120;
+    private static final Duration PAUSE = Duration.ofMillis(250);
 
     /** Throws UNAVAILABLE unless a replica of each partition answers. Blocks. */
     public static FeedMarks ask(Admin admin, Dataset known, FeedEpoch epoch) {
         List<MarkTable> answers = ofAllFeeds(admin, FeedEpoch.current(admin, known));
+        for (int tries = 1;
+                tries < TRIES && !haveReached(answers, epoch) && epoch.holdsIn(FeedEpoch.current(admin, known));
+                tries++) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+            answers = ofAllFeeds(admin, FeedEpoch.current(admin, known));
+        }
         // Marks are found to be lost only at the end of an acceptance, which may have come since the feed was opened.
         Feed now = FeedRules.at(FeedEpoch.current(admin, known), epoch.index());
         boolean lost = now.getEpoch() == epoch.epoch() && now.getTrust() == Feed.Trust.LOST;
         return new FeedMarks(lost ? new FeedEpoch(epoch.index(), now, epoch.generation()) : epoch, answers);
+    }
+
+    /** A restore wakes its feeds once the log has the start of their epochs, which replicas may read a moment later. */
+    private static boolean haveReached(List<MarkTable> answers, FeedEpoch epoch) {
+        return !epoch.feed().hasMarksFrom()
+                || epoch.feed().getTrust() == Feed.Trust.LOST
+                || answers.stream().allMatch(marks -> marks.hasBegun(epoch.index(), epoch.epoch()));
     }
 
     /** By partition. It needs no controller. */

@@ -1,23 +1,21 @@
 package dev.tarn.push.feed;
 
-import static dev.tarn.client.TarnClient.await;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import dev.tarn.client.TarnClient;
-import dev.tarn.log.MarkRecords;
-import dev.tarn.log.StreamMarks;
-import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
+import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.BackupRuns;
 import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.rules.FeedRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,11 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Takes a dataset's feeds back to where a backup has them. Each gets a new epoch, which silences its running senders and starts with the
- * backup's marks. It stays paused until the backup is served, since what it sends again would count twice in any earlier version. Blocks.
+ * Works out what a dataset's feeds are once a backup is served. Each gets a new epoch, which starts with the backup's marks. Until then those
+ * wait in the stream under spare indexes, so that the feeds' own marks stay as they are.
  */
 public final class FeedRewind {
 
@@ -61,7 +59,9 @@ public final class FeedRewind {
         List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
         Map<Integer, List<Mark>> marks = new HashMap<>();
         for (KeptMarks kept : partitions) {
-            List<Mark> own = kept.getMarks().getMarksList();
+            List<Mark> own = kept.getMarks().getMarksList().stream()
+                    .filter(mark -> mark.getFeed() < FeedRules.MOST_FEEDS)
+                    .toList();
             if (!kept.hasMarks()
                     || !epochs(kept.getFeedsList()).equals(epochs(feeds))
                     || own.stream()
@@ -95,54 +95,95 @@ public final class FeedRewind {
                 .build();
     }
 
-    /** Call it before the restore takes its cut. */
-    public PausedFeeds pause(TarnClient client, Dataset known) {
-        Dataset dataset = FeedEpoch.current(client.admin(), known);
+    /** The feeds' future, and the marks for it. */
+    public final class Plan {
+        private final Dataset held;
+        private final List<Feed> planned;
+
+        private Plan(Dataset held, List<Feed> planned) {
+            this.held = held;
+            this.planned = planned;
+        }
+
+        /** All of the dataset's, once the backup is served. */
+        public List<Feed> feeds() {
+            return planned;
+        }
+
+        /** What the partition needs before the cut: the start of the held epochs, and the backup's marks. */
+        public List<Mark> marks(int partition) {
+            List<Mark> marks = new ArrayList<>(FeedRules.beginnings(held));
+            Map<Integer, List<Mark>> saved = marksByPartition.getOrDefault(partition, List.of()).stream()
+                    .filter(mark -> mark.getSource() >= 0
+                            && mark.getEpoch() == feeds.get(mark.getFeed()).getEpoch())
+                    .collect(groupingBy(Mark::getFeed));
+            for (Feed feed : Iterables.filter(planned, Feed::hasMarksFrom)) {
+                // The last mark says that a replica had room for all the others.
+                Mark whole = Mark.newBuilder()
+                        .setSource(MarkTable.NO_SOURCE)
+                        .addPosition(0)
+                        .build();
+                Stream.concat(saved.getOrDefault(feed.getBackupIndex(), List.of()).stream(), Stream.of(whole))
+                        .forEach(mark -> marks.add(mark.toBuilder()
+                                .setFeed(feed.getMarksFrom().getFeed())
+                                .setEpoch(feed.getMarksFrom().getFirstEpoch())
+                                .build()));
+            }
+            return marks;
+        }
+    }
+
+    /** Throws CONFLICT if the dataset has no room for the backup's feeds. */
+    public Plan plan(ClusterState state, Dataset held) {
         Map<String, Feed> saved = new LinkedHashMap<>();
-        dataset.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
+        held.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
         saved.remove("");
 
-        Map<String, FeedEpoch> begun = new LinkedHashMap<>();
-        saved.forEach((name, then) -> begun.put(name, FeedEpoch.open(client.admin(), dataset, name, feed -> {
-            long epoch = Math.max(feed.getEpoch(), then.getEpoch()) + 1;
-            long rounds = Math.max(feed.getRounds(), then.getRounds());
-            boolean keepsIds = then.getRestored() && then.getIdsEpoch() != 0;
-            // A replay that stays in a command line must not begin anew.
-            List<Long> replay = List.copyOf((feed.getReplayFromCount() > 0 ? feed : then).getReplayFromList());
-            List<Long> replays = Replays.of(then, feed);
-            feed.clear()
-                    .mergeFrom(then)
+        Dataset.Builder next = held.toBuilder();
+        saved.forEach((name, then) -> {
+            int index = FeedEpoch.indexFor(next, name);
+            long spare = held.getRestore().getSpareEpoch();
+            Feed.Builder feed = rewound(FeedRules.at(next, index), then)
                     .setName(name)
-                    .setEpoch(epoch)
-                    .setRounds(rounds)
-                    .clearReplayFrom()
-                    .addAllReplayFrom(replay)
-                    .setBackupEpoch(hadBegun(then) ? then.getEpoch() : 0)
-                    .setBackupRounds(then.getRounds())
-                    .setBackupIndex(feeds.indexOf(then))
-                    .clearEarlierReplays()
-                    .addAllEarlierReplays(replays)
-                    .setBackupDataset(writes.getDatasetId())
-                    .setBackupBeforeMs(writes.getBeforeMs())
-                    .setBackupMarksStarts(marksStarts(then))
-                    .clearEarlierBackups()
-                    .addAllEarlierBackups(backupsOf(then))
-                    .setIdsIndex(keepsIds ? then.getIdsIndex() : feeds.indexOf(then))
-                    .setIdsEpoch(keepsIds ? then.getIdsEpoch() : then.getEpoch())
-                    .setTrust(lacksMarks(then) ? Feed.Trust.LOST : Feed.Trust.UNRECORDED)
-                    .setUnclaimed(true)
-                    .setRestored(true)
-                    .setPaused(true);
-        })));
-        await(StreamMarks.all(IntStream.range(0, begun.isEmpty() ? 0 : marksByPartition.size())
-                .mapToObj(partition -> client.log()
-                        .append(
-                                Topic.stream(dataset),
-                                partition,
-                                MarkRecords.passing(dataset, marks(partition, begun))))
-                .toList()));
-        return new PausedFeeds(Map.copyOf(Maps.transformValues(begun, FeedEpoch::epoch)));
+                    .setTrust(lacksMarks(then) ? Feed.Trust.LOST : FeedRules.trustOfNewEpoch(state, held))
+                    .setMarksFrom(MarksFrom.newBuilder()
+                            .setFeed(FeedRules.MOST_FEEDS + index)
+                            .setFirstEpoch(spare)
+                            .setLastEpoch(spare));
+            if (index == next.getFeedsCount()) {
+                next.addFeeds(feed);
+            } else {
+                next.setFeeds(index, feed);
+            }
+        });
+        return new Plan(held, next.getFeedsList());
+    }
+
+    /** @param then as the backup has it, and empty if that lacks it */
+    private Feed.Builder rewound(Feed now, Feed then) {
+        int index = feeds.indexOf(then);
+        boolean keepsIds = then.getRestored() && then.getIdsEpoch() != 0;
+        return then.toBuilder()
+                .setEpoch(Math.max(now.getEpoch(), then.getEpoch()) + 1)
+                .setRounds(Math.max(now.getRounds(), then.getRounds()))
+                .clearReplayFrom()
+                // A replay that stays in a command line must not begin anew.
+                .addAllReplayFrom((now.getReplayFromCount() > 0 ? now : then).getReplayFromList())
+                .setBackupEpoch(hadBegun(then) ? then.getEpoch() : 0)
+                .setBackupRounds(then.getRounds())
+                .setBackupIndex(index)
+                .clearEarlierReplays()
+                .addAllEarlierReplays(Replays.of(then, now))
+                .setBackupDataset(writes.getDatasetId())
+                .setBackupBeforeMs(writes.getBeforeMs())
+                .setBackupMarksStarts(marksStarts(then))
+                .clearEarlierBackups()
+                .addAllEarlierBackups(backupsOf(then))
+                .setIdsIndex(keepsIds ? then.getIdsIndex() : index)
+                .setIdsEpoch(keepsIds ? then.getIdsEpoch() : FeedRules.firstEpoch(index, then))
+                .setUnclaimed(true)
+                .setRestored(true);
     }
 
     /** The latest backups whose rows the feed's epoch began with, oldest first. */
@@ -181,9 +222,8 @@ public final class FeedRewind {
         int index = feeds.indexOf(feed);
         return marksByPartition.values().stream()
                 .flatMap(List::stream)
-                .anyMatch(mark -> mark.getFeed() == index
-                        && mark.getEpoch() == feed.getEpoch()
-                        && mark.getSource() != MarkTable.NO_SOURCE);
+                .anyMatch(
+                        mark -> mark.getFeed() == index && mark.getEpoch() == feed.getEpoch() && mark.getSource() >= 0);
     }
 
     private boolean mayBePartial(Feed feed) {
@@ -208,24 +248,5 @@ public final class FeedRewind {
                         .anyMatch(source -> tables.stream()
                                 .anyMatch(table ->
                                         table.lookUp(index, feed, source).isEmpty()));
-    }
-
-    private List<Mark> marks(int partition, Map<String, FeedEpoch> begun) {
-        List<Mark> marks = new ArrayList<>();
-        begun.values()
-                .forEach(epoch -> marks.add(in(
-                        epoch, Mark.newBuilder().setSource(MarkTable.NO_SOURCE).addPosition(0))));
-        for (Mark mark : marksByPartition.getOrDefault(partition, List.of())) {
-            Feed feed = feeds.get(mark.getFeed());
-            FeedEpoch epoch = begun.get(feed.getName());
-            if (epoch != null && mark.getEpoch() == feed.getEpoch()) {
-                marks.add(in(epoch, mark.toBuilder()));
-            }
-        }
-        return marks;
-    }
-
-    private static Mark in(FeedEpoch epoch, Mark.Builder mark) {
-        return mark.setFeed(epoch.index()).setEpoch(epoch.epoch()).build();
     }
 }

@@ -16,6 +16,7 @@ public final class AbortReasons {
     public static final String WITH_GROUP = "The trial of its group was aborted";
     public static final String SIGNAL = "The push command was stopped";
     public static final String BEGUN_AGAIN = "The input is a backup, so the push began again with its age";
+    public static final String RESTORE_UNDONE = "Its restore was given up";
     public static final String UNWRITTEN = "The Spark job ended without writing it";
 
     private static final Set<String> KEPT = Set.of(BY_COMMAND, OVER_HTTP, WITH_GROUP, SIGNAL, BEGUN_AGAIN, UNWRITTEN);

@@ -70,6 +70,7 @@ public final class FormatGate {
             case PUT_FEED ->
                 Optional.of("A feed's run number")
                         .filter(unused -> command.getPutFeed().getAfter().hasRun());
+            case BEGIN_RESTORE -> Optional.of("A restore");
             default -> Optional.empty();
         };
     }

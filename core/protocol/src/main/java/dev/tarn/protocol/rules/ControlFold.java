@@ -229,6 +229,12 @@ public final class ControlFold {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");
                 PushSchemas.openStream(state, dataset.setTakesEventTimes(true));
             }
+            case BEGIN_RESTORE -> {
+                Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
+                RestoreRules.begin(state, dataset, offset, command.getBeginRestore());
+            }
+            case ABORT_RESTORE -> RestoreRules.abort(state, dataset, offset, command.getAbortRestore());
+            case ADVANCE_RESTORE -> RestoreRules.advance(state, dataset, offset, command.getAdvanceRestore());
             case PUT_FEED -> FeedRules.put(state, dataset, command);
             case NOTE_MARKS -> FeedRules.note(dataset, command.getNoteMarks());
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());

@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rules for a dataset's feeds. Marks outlive the stream, so it is trimmed only to where they have been noted. */
 public final class FeedRules {
@@ -54,9 +55,30 @@ public final class FeedRules {
      */
     public static boolean precedesRestore(DatasetOrBuilder dataset, Mark mark) {
         Feed feed = at(dataset, mark.getFeed());
-        return mark.getSource() == MarkTable.NO_SOURCE
+        return mark.getSource() < 0
                 ? mark.getEpoch() > feed.getEpoch()
                 : feed.getPaused() && mark.getEpoch() >= feed.getEpoch();
+    }
+
+    /** An undone restore leaves a feed in a new epoch, which goes on where the last one ended. This is the first of such a row. */
+    public static long firstEpoch(int index, FeedOrBuilder feed) {
+        return feed.hasMarksFrom() && feed.getMarksFrom().getFeed() == index
+                ? feed.getMarksFrom().getFirstEpoch()
+                : feed.getEpoch();
+    }
+
+    /** The marks that begin the feeds' current epochs, where a restore began those. Appending them again does no harm. */
+    public static List<Mark> beginnings(DatasetOrBuilder dataset) {
+        return IntStream.range(0, dataset.getFeedsCount())
+                .filter(index -> dataset.getFeeds(index).hasMarksFrom())
+                .mapToObj(index -> Mark.newBuilder()
+                        .setFeed(index)
+                        .setEpoch(dataset.getFeeds(index).getEpoch())
+                        .setSource(MarkTable.BEGINNING)
+                        .addPosition(0)
+                        .setMarksFrom(dataset.getFeeds(index).getMarksFrom())
+                        .build())
+                .toList();
     }
 
     /** The offset of the record that has the marks below the trim, or 0 if there are none. */
@@ -75,10 +97,16 @@ public final class FeedRules {
     /** After the dataset's log fault has changed. A replica that is rebuilt from such a log may find no note. */
     static void noteFault(Dataset.Builder dataset) {
         if (lacksRecords(dataset)) {
-            dataset.getFeedsBuilderList().stream()
+            presentAndPlanned(dataset)
                     .filter(feed -> feed.getTrust() == Feed.Trust.WHOLE)
                     .forEach(feed -> feed.setTrust(Feed.Trust.MAY_BE_PARTIAL));
         }
+    }
+
+    private static Stream<Feed.Builder> presentAndPlanned(Dataset.Builder dataset) {
+        return Stream.concat(
+                dataset.getFeedsBuilderList().stream(),
+                dataset.hasRestore() ? dataset.getRestoreBuilder().getFeedsBuilderList().stream() : Stream.empty());
     }
 
     private static boolean lacksRecords(DatasetOrBuilder dataset) {
@@ -98,10 +126,10 @@ public final class FeedRules {
                 .reduce(note == 0 ? 0 : note + 1, Math::max);
     }
 
-    /** As a loss is accepted. A running restore may have lost its marks. */
+    /** As a loss is accepted. A restore of release 0.5.0 may have lost its marks, and nothing appends them again. */
     static void noteAcceptance(ClusterStateOrBuilder state, Dataset.Builder dataset) {
         dataset.getFeedsBuilderList().stream()
-                .filter(feed -> States.inFormat(state, 5) && feed.getPaused())
+                .filter(feed -> States.inFormat(state, 5) && feed.getPaused() && !feed.hasMarksFrom())
                 .forEach(feed -> feed.setTrust(Feed.Trust.LOST));
     }
 
@@ -120,7 +148,7 @@ public final class FeedRules {
             }
         }
         if (lost) {
-            dataset.getFeedsBuilderList().forEach(feed -> feed.setTrust(Feed.Trust.LOST));
+            presentAndPlanned(dataset).forEach(feed -> feed.setTrust(Feed.Trust.LOST));
         }
     }
 
@@ -131,6 +159,7 @@ public final class FeedRules {
     static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
         PutFeed put = command.getPutFeed();
         States.requireFormat(state, 4, "A feed of this release");
+        RestoreRules.requireFeedsFree(dataset);
         Feed after = put.getAfter();
         int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
         Limits.check("The size in bytes of a feed's name and offsets", after.getSerializedSize(), MOST_FEED_BYTES);
@@ -172,6 +201,10 @@ public final class FeedRules {
     /** Nothing needs the stream below these offsets, but for its marks. */
     static void trim(Dataset.Builder dataset, List<Long> offsets) {
         dataset.clearWantedTrim();
+        if (dataset.hasRestore()) {
+            // Its backup's marks may be in the stream before the dataset has a feed.
+            return;
+        }
         if (dataset.getFeedsCount() == 0 || !dataset.getStreamed()) {
             dataset.clearTrim().addAllTrim(offsets);
             return;

@@ -72,6 +72,11 @@ public final class Groups {
                     requireSettled(member);
                     VersionRules.change(state, offset, name(member), dataset -> leave(state, dataset, offset));
                 });
+            case BEGIN_RESTORE ->
+                members.forEach(member -> VersionRules.change(state, offset, name(member), dataset -> {
+                    RestoreRules.begin(state, dataset, offset, command.getBeginRestore());
+                    requireSettled(dataset.build());
+                }));
             case RELEASE_GROUP -> release(state, offset, members, command);
             case ROLL_BACK_FROM -> rollBack(state, offset, members, command);
             case ABORT_PUSH -> abort(state, offset, members, command.getAbortPush());
@@ -95,7 +100,8 @@ public final class Groups {
         for (Dataset member : members) {
             requireAlone(member, "A dataset can be in only one. See `tarn group delete GROUP`");
             requireSettled(member);
-            if (member.getPushesList().stream().anyMatch(push -> push.getOfRestore() && States.running(push))) {
+            if (member.hasRestore()
+                    || member.getPushesList().stream().anyMatch(push -> push.getOfRestore() && States.running(push))) {
                 throw Rejections.conflict("Dataset " + name(member)
                         + " is being restored. Wait for that, or end a restore that has stopped with `tarn abort`");
             }
@@ -131,6 +137,7 @@ public final class Groups {
                 PushRules.abort(state, dataset, offset, push.getId(), reason);
             }
         }
+        RestoreRules.abort(state, dataset, offset, dataset.getRestore().getId());
         dataset.clearGroup().clearGroupFrom();
     }
 

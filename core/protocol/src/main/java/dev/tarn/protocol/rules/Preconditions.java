@@ -81,6 +81,7 @@ final class Preconditions {
                     case SET_MEMBERS -> "the members";
                     case SET_QUOTA -> "the quota of " + command.getDataset();
                     case ACCEPT_LOSS -> "the losses of " + command.getDataset();
+                    case BEGIN_RESTORE -> "the restore of " + command.getDataset();
                     case SET_SETTINGS -> "the settings of " + command.getDataset();
                     case GROW_TO -> "the partitions of " + command.getDataset();
                     case SET_REPLICAS -> "the replicas of " + command.getDataset();

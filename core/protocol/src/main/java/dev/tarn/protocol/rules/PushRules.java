@@ -150,6 +150,9 @@ public final class PushRules {
             Restores.noteOrigin(dataset, push, begin);
             Origins.begin(dataset, push, before, begin, cut);
         }
+        if (begin.getRestoreId() != 0) {
+            RestoreRules.load(dataset, begin);
+        }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setRun(begin.getRun())
                 .setOmitsThrough(States.inFormat(state, 4) ? begin.getOmitsThrough() : 0)

@@ -30,6 +30,7 @@ public final class RollbackRules {
     /** @param beneathPatches whether it {@link #addsPatches} in any member of the dataset's group */
     static void rollBack(
             ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command, boolean beneathPatches) {
+        RestoreRules.requireWayBack(dataset);
         if (command.getKeepsPatches()) {
             States.requireFormat(state, 5, "A rollback that keeps patches");
         }

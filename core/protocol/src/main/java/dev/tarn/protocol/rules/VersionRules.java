@@ -84,6 +84,7 @@ public final class VersionRules {
     static void change(ClusterState.Builder state, long offset, String name, Consumer<Dataset.Builder> rule) {
         Dataset.Builder dataset = state.getDatasetsOrThrow(name).toBuilder();
         rule.accept(dataset);
+        RestoreRules.follow(state, dataset, offset);
         TopicRules.noteForgotten(state, dataset);
         state.putDatasets(name, stamped(state, dataset, offset).build());
     }

@@ -16,17 +16,15 @@ import dev.tarn.e2e.support.GatewayFixture;
 import dev.tarn.e2e.support.Signals;
 import dev.tarn.e2e.support.WrongClock;
 import dev.tarn.input.BackupFile;
-import dev.tarn.input.InputFiles;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.proto.Exported;
-import dev.tarn.proto.KeptMarks;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.feed.FeedRewind;
-import dev.tarn.push.feed.PausedFeeds;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.records.Json;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
@@ -38,7 +36,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -250,22 +247,14 @@ class BackupIT {
         create("halfway", schema(ID, A));
         cluster.tarn("write", "halfway", file("first.jsonl", "{'id':'k','a':1}"), "--feed=f", "--run=1");
         cluster.tarn("export", "halfway", path("first.backup"));
-        // This is the first step of a restore.
-        try (InputFiles files = InputFiles.find(List.of(dir.resolve("first.backup")))) {
-            Dataset dataset = TarnClient.await(client.admin().describe("halfway"));
-            List<KeptMarks> marks = new ArrayList<>();
-            files.backup().orElseThrow().readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
-            FeedRewind rewind = FeedRewind.of(
-                            dataset.getSpec(), files.exported().orElseThrow().getWrites(), marks)
-                    .orElseThrow();
-            PausedFeeds overtaken = rewind.pause(client, dataset);
-            cluster.tarn("write", "halfway", file("late.jsonl", "{'id':'late','a':1}"), "--feed=late", "--run=1");
-            assertThatThrownBy(() -> overtaken.requireAllOf(
-                            TarnClient.await(client.admin().describe("halfway"))))
-                    .hasMessageContaining("feed late");
-            assertThat(rewind.pause(client, dataset).epochs()).containsOnlyKeys("f", "late");
-            assertThatThrownBy(() -> overtaken.resume(client.admin(), dataset)).hasMessageContaining("feed f");
-        }
+        // A restore of release 0.5.0 began so. RestoreStagesTest has the restores that overtake each other.
+        Dataset dataset = TarnClient.await(client.admin().describe("halfway"));
+        Feed.Builder paused = dataset.getFeeds(0).toBuilder().setRestored(true).setPaused(true);
+        FeedEpoch.replace(
+                client.admin(),
+                dataset,
+                0,
+                paused.setEpoch(paused.getEpoch() + 1).build());
         cluster.tarn("export", "halfway", path("second.backup"));
 
         assertThat(List.of(
@@ -279,7 +268,6 @@ class BackupIT {
                         List.of("waits for a restore", "unfinished restore", "after a failed one"),
                         (said, cause) -> assertThat(said).contains(cause));
         cluster.tarn("feeds", "halfway", "--forget=f");
-        cluster.tarn("feeds", "halfway", "--forget=late");
         cluster.tarn("restore", "halfway", path("second.backup"), "--confirm", "--leave-feeds");
     }
 

@@ -101,7 +101,7 @@ class RestoreIT {
                             .state()
                             .getDatasetsOrThrow(name)
                             .getFeeds(0)
-                            .getRestored());
+                            .getPaused());
             killed.destroyForcibly().waitFor();
             Signals.send("STOP", ingest);
             Process restore = start("restore", name, backup, "--confirm");

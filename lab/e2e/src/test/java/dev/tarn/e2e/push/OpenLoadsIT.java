@@ -53,7 +53,6 @@ class OpenLoadsIT extends FedDataset {
     }
 
     @Test
-    @KnownBug(value = "H426", failsWith = "waits for a restore", racy = true)
     void feedsGoOnAfterAKilledRestore() throws Exception {
         create("killed-restore", "");
         Path backup = dir.resolve("all.backup");
@@ -67,7 +66,7 @@ class OpenLoadsIT extends FedDataset {
                         .awaitState(
                                 state -> state.getDatasetsOrThrow(name)
                                         .getFeeds(0)
-                                        .getRestored(),
+                                        .getPaused(),
                                 Duration.ofMinutes(2)));
             } finally {
                 restore.destroyForcibly().waitFor();

@@ -127,7 +127,9 @@ final class MarkKeeper {
             }
 
             for (Mark mark : record.getMarksList()) {
-                if (!Generations.outdates(screen.dataset(), mark, offset) && table.admit(mark)) {
+                if (mark.hasMarksFrom()) {
+                    moved.mergeFrom(table.takeOver(mark));
+                } else if (!Generations.outdates(screen.dataset(), mark, offset) && table.admit(mark)) {
                     moved.addMarks(mark.toBuilder().clearPrevious());
                 }
             }

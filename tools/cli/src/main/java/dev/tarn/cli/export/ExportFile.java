@@ -13,9 +13,11 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.ExportMark;
 import dev.tarn.records.AvroRows;
 import dev.tarn.records.DatasetCodec;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -47,8 +49,13 @@ public final class ExportFile implements Closeable {
     private final boolean backup;
     private final Exported age;
     private final byte[] lineEnd;
+    /** A backup's notes, until its rows are written. */
+    private @Nullable Spool notes;
+
     private int headerBytes;
     private long rows;
+
+    private record Spool(Path path, OutputStream out) {}
 
     /** @param age goes into a backup or an Avro file, for the push that restores it */
     public ExportFile(Path file, Dataset dataset, Exported age) throws IOException {
@@ -112,11 +119,36 @@ public final class ExportFile implements Closeable {
     /** To a backup. A key's pieces must come from one thread. */
     synchronized void add(KeptKey key) {
         try {
-            avro.append(ByteBuffer.wrap(key.toByteArray()));
+            if (BackupFile.isNote(key)) {
+                key.writeDelimitedTo(notes().out);
+            } else {
+                avro.append(ByteBuffer.wrap(key.toByteArray()));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         rows += key.getContinues() || key.hasErased() ? 0 : 1;
+    }
+
+    private Spool notes() throws IOException {
+        if (notes == null) {
+            Path path = newTemporary();
+            notes = new Spool(path, new BufferedOutputStream(Files.newOutputStream(path), BUFFER_BYTES));
+        }
+        return notes;
+    }
+
+    /** Returns where they begin. */
+    private long endWithNotes() throws IOException {
+        long position = avro.sync();
+        notes().out.flush();
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(notes().path), BUFFER_BYTES)) {
+            for (KeptKey note = KeptKey.parseDelimitedFrom(in); note != null; note = KeptKey.parseDelimitedFrom(in)) {
+                avro.append(ByteBuffer.wrap(note.toByteArray()));
+            }
+        }
+        avro.append(ByteBuffer.allocate(0));
+        return position;
     }
 
     /** Whether the partition's rows belong in this file. */
@@ -162,10 +194,11 @@ public final class ExportFile implements Closeable {
 
     /** Returns the number of rows. {@code finalAge} may differ from the first one in its times and ends alone. */
     public synchronized long finish(Exported finalAge) throws IOException {
-        if (backup) {
-            avro.append(ByteBuffer.allocate(0));
-        }
+        long notesAt = backup ? endWithNotes() : 0;
         closeWriters();
+        if (backup) {
+            BackupFile.locateNotes(draft, headerBytes, notesAt);
+        }
         if (!isJson()) {
             ExportMark.replace(age, finalAge, draft, headerBytes);
         }
@@ -198,8 +231,15 @@ public final class ExportFile implements Closeable {
     }
 
     private synchronized void closeWriters() throws IOException {
+        Spool spool = notes;
+        notes = null;
         try (out) {
             avro.close();
+        } finally {
+            if (spool != null) {
+                Files.delete(spool.path);
+                spool.out.close();
+            }
         }
     }
 

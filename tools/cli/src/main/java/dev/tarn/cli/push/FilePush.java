@@ -17,7 +17,6 @@ import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
-import dev.tarn.proto.Feed;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.Check;
@@ -290,7 +289,7 @@ public final class FilePush {
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();
         rows.erasures().proposeTo(client, job, erasures);
-        boolean takesFeedsBack = exact && job.dataset().getFeedsList().stream().anyMatch(Feed::getPaused);
+        boolean takesFeedsBack = exact && job.dataset().getRestore().getRewinds();
         if (!takesFeedsBack
                 && files.exported()
                         .filter(export -> export.getWrites().getDatasetId()

@@ -31,7 +31,11 @@ public final class BackupFeeds {
     /** Empty if there is no feed to take back. Throws if the backup's marks don't fit the dataset. */
     static Optional<FeedRewind> rewind(BackupFile backup, Exported export, Dataset dataset) {
         List<KeptMarks> marks = new ArrayList<>();
-        backup.readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
+        backup.readNotes(note -> {
+            if (note.hasMarks()) {
+                marks.add(note.getMarks());
+            }
+        });
         DatasetSpec saved = backup.definition().getSpec();
         boolean samePlaces = placement(saved).equals(placement(dataset.getSpec()));
         Optional<FeedRewind> rewind =

@@ -27,7 +27,7 @@ public final class BackupQueries {
                     : Feed.getDefaultInstance();
             if (feed.getName().startsWith(FeedRules.SPARK_PREFIX)
                     && mark.getEpoch() == feed.getEpoch()
-                    && mark.getSource() != MarkTable.NO_SOURCE) {
+                    && mark.getSource() >= 0) {
                 raise(feed, mark.getPositionList());
             }
         }

@@ -100,10 +100,7 @@ public final class BackupRows {
         ErasedKeys erased = Inheritance.of(client, dataset, List.of(export), true, Confirmed.of(Check.MISSING_ERASURES))
                 .leftOut();
         BackupIds ids = new BackupIds(client, dataset, erased);
-        file.readWhile(item -> {
-            await(ids.add(item));
-            return true;
-        });
+        file.readNotes(item -> await(ids.add(item)));
         return await(ids.finish(export));
     }
 
@@ -148,6 +145,7 @@ public final class BackupRows {
                 || (exact
                         && (job.dataset().getStreamed()
                                 || job.dataset().getFeedsCount() > 0
+                                || job.dataset().getRestore().getRewinds()
                                 || job.dataset().getTakesIds()))) {
             Deltas layer = deltas();
 

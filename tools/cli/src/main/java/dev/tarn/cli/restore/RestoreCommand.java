@@ -5,28 +5,21 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
-import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
-import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.Groups;
-import dev.tarn.push.PushJob;
-import dev.tarn.push.PushResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,8 +29,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Take a dataset or group back to a backup under traffic, and have its feeds send again what that lacks.")
 public final class RestoreCommand extends Subcommand {
-    private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
-
     @Parameters(
             index = "0",
             paramLabel = "NAME",
@@ -66,46 +57,23 @@ public final class RestoreCommand extends Subcommand {
             List<Dataset> members = Groups.members(await(client.admin().currentState(Duration.ofMinutes(1))), name);
             List<DatasetRestore> restores =
                     members.isEmpty() ? List.of(prepareAlone(client, opened)) : prepareGroup(client, members, opened);
-            restores.forEach(DatasetRestore::rehearse);
-            // All cuts come first, so that writes during the loads count on top in every member.
-            List<PushJob> jobs =
-                    restores.stream().map(restore -> restore.begin(this::note)).toList();
-            List<PushResult> pushes = new ArrayList<>();
-            for (int i = 0; i < jobs.size(); i++) {
-                pushes.add(restores.get(i).push(jobs.get(i), this::note));
-            }
-            long version = members.isEmpty()
-                    ? pushes.getFirst().version()
-                    : await(client.admin()
-                            .group(name)
-                            .activate(Lists.transform(pushes, PushResult::pushId), SWAP_TIMEOUT));
-            restores.forEach(restore -> restore.resumeFeeds(version, this::note));
-            report(
-                    version,
-                    pushes.stream().mapToLong(PushResult::keys).sum(),
-                    restores.stream().anyMatch(DatasetRestore::hasRewoundFeeds));
+            report(DatasetRestore.run(client, restores, confirm, this::note));
         }
     }
 
-    private DatasetRestore prepare(TarnClient client, Dataset dataset, Cut start, List<Path> backup, Closer opened) {
+    private DatasetRestore prepare(TarnClient client, Dataset dataset, List<Path> backup, Closer opened) {
         InputFiles files = InputFiles.find(backup);
         opened.register(files::close);
-        return new DatasetRestore(client, dataset, start, files, confirm, leaveFeeds);
+        return new DatasetRestore(client, dataset, files, leaveFeeds);
     }
 
     private DatasetRestore prepareAlone(TarnClient client, Closer opened) {
         Dataset dataset = await(client.admin().describe(name));
         Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
-        return prepare(client, dataset, await(startOf(client, dataset)), paths, opened);
-    }
-
-    private static CompletableFuture<Cut> startOf(TarnClient client, Dataset dataset) {
-        return Cut.take(client, dataset.getSpec().getName(), Duration.ZERO);
+        return prepare(client, dataset, paths, opened);
     }
 
     private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> members, Closer opened) {
-        List<Cut> starts = await(StreamMarks.all(
-                members.stream().map(member -> startOf(client, member)).toList()));
         Map<String, List<Path>> backups =
                 paths.stream().collect(groupingBy(RestoreCommand::savedName, TreeMap::new, toList()));
         if (!List.copyOf(backups.keySet()).equals(Groups.names(members))) {
@@ -114,12 +82,10 @@ public final class RestoreCommand extends Subcommand {
                     "Group " + name + " needs a backup of each of " + Groups.names(members) + ", but these are of "
                             + backups.keySet());
         }
-        members.forEach(Groups::requireSettled);
         List<DatasetRestore> restores = members.stream()
                 .map(member -> prepare(
                         client,
                         member,
-                        starts.get(members.indexOf(member)),
                         requireNonNull(backups.get(member.getSpec().getName())),
                         opened))
                 .toList();
@@ -142,7 +108,10 @@ public final class RestoreCommand extends Subcommand {
         }
     }
 
-    private void report(long version, long keys, boolean rewound) {
+    private void report(DatasetRestore.Result result) {
+        long version = result.version();
+        long keys = result.keys();
+        boolean rewound = result.feedsRewound();
         print(
                 Output.object().put("version", version).put("keys", keys).put("feeds_rewound", rewound),
                 "Version %d of %s is served, with %s.%s"

@@ -13,6 +13,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.InputOptions;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.WriteRules;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ public final class WriteCommand extends Subcommand {
         FileFeed.Name named = feed(rules);
         try (InputFiles files = list();
                 TarnClient client = connect()) {
+            if (feed != null) {
+                FeedEpoch.outwaitRestore(
+                        client.admin(), TarnClient.await(client.admin().describe(name)), this::note);
+            }
             FileWrite.Result done = FileWrite.run(client, name, files, rules, named, confirm.checks());
             ObjectNode document = Output.object().put("rows", done.rows());
             String rows = Output.count(done.rows(), "row");

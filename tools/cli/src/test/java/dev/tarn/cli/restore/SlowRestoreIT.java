@@ -3,26 +3,42 @@ package dev.tarn.cli.restore;
 import static dev.tarn.client.TarnClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
+import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
-import dev.tarn.known.KnownBug;
-import dev.tarn.push.PushJob;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.testing.TestCluster;
+import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Others use a dataset between a restore's start and its cut. The backup has a=1, which a write with an id has made. */
+/** Others use a dataset between a restore's cut and its first row. The backup has a=1, which a write with an id has made. */
 class SlowRestoreIT {
     private static final String SCHEMA = """
             {"type": "record", "name": "R", "fields": [{"name": "id", "type": "string"}, {"name": "n", "type": "long", "default": 0}]}""";
@@ -53,7 +69,6 @@ class SlowRestoreIT {
         });
 
         assertThat(rows()).containsExactly("a=2", "b=1", "fed=1");
-        assertThat(notes).isEmpty();
         feed(2);
         add("a", "first");
         add("a", "later");
@@ -101,91 +116,159 @@ class SlowRestoreIT {
     }
 
     @Test
-    void withoutAConfirmationItReplacesNothingThatCameMeanwhile() throws IOException {
+    void withoutAConfirmationItReplacesNothingThatCameBeforeItsCut() throws IOException {
         backUp("slow-origin", false);
         create("slow-fed");
-        assertThatThrownBy(() -> restore(false, () -> feed(1))).hasMessageContaining("--confirm");
+        assertThatThrownBy(() -> restore(false, () -> feed(1), () -> {})).hasMessageContaining("--confirm");
         feed(2);
         assertThat(rows()).containsExactly("fed=2");
 
         create("slow-pushed");
         String rows = file("id,n\nb,5\n");
-        assertThatThrownBy(() -> restore(false, () -> cluster.tarn("push", name, rows)))
+        assertThatThrownBy(() -> restore(false, () -> cluster.tarn("push", name, rows), () -> {}))
                 .hasMessageContaining("--confirm");
         assertThat(rows()).containsExactly("b=5");
     }
 
+    /** S1360. */
     @Test
-    void aFeedThatWritesMeanwhileCountsOnceAndItSaysWhatThatCost() throws IOException {
-        restoreBesideAFeedAndAWriter("slow-mixed");
+    void otherWritesCountThoughAFeedWritesToo() throws IOException {
+        backUp("slow-beside", true);
+
+        restore(true, () -> feed(2), () -> {
+            add("b", "later");
+            assertThat(await(client.admin().describe(name)).getFeedsList()).allMatch(Feed::getPaused);
+        });
+
         feed(2);
-        assertThat(rows()).contains("fed=2");
-        assertThat(notes).singleElement().asString().contains("also discards", "a feed or");
+        feed(3);
+        assertThat(rows()).containsExactly("a=1", "b=1", "fed=3");
+    }
+
+    /** S1501. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPatchAfterTheCutIsKeptAndOneBeforeItIsNamed(boolean streamed) throws IOException {
+        create("slow-patched-" + streamed);
+        cluster.tarn("push", name, file("id,n\na,1\nb,1\n"));
+        if (streamed) {
+            add("c", "first");
+        }
+        cluster.tarn("export", name, dir.resolve("all.backup").toString());
+
+        restore(true, () -> patch("a"), () -> patch("b"));
+
+        assertThat(rows()).contains("a=1", "b=2");
+        assertThat(notes).anyMatch(note -> note.contains("Version 2 came before the cut"));
+    }
+
+    /** H426. */
+    @Test
+    void damageThatIsFoundAfterTheCutLeavesTheFeedsAsTheyWere() throws IOException {
+        backUp("slow-damaged", true);
+        feed(2);
+        Path backup = dir.resolve("all.backup");
+        byte[] whole = Files.readAllBytes(backup);
+
+        assertThatThrownBy(() -> restore(true, () -> Files.write(backup, Arrays.copyOf(whole, whole.length - 20))))
+                .hasMessageContaining("all.backup");
+
+        feed(2);
+        feed(3);
+        assertThat(rows()).containsExactly("a=1", "fed=3");
+    }
+
+    /** The limit W520. Nothing says which writes such a backup has. */
+    @Test
+    void aRetryCountsOnceMoreAfterABackupWithoutIds() throws IOException {
+        backUp("slow-with-ids", true);
+        rewriteBackup(item -> !item.hasWriteId());
+        create("slow-without-ids");
+
+        restore(false, () -> {});
+        add("a", "first");
+        add("a", "first");
+        feed(1);
+
+        assertThat(rows()).containsExactly("a=2", "fed=1");
     }
 
     @Test
-    @KnownBug(value = "S1360", failsWith = "the write beside a feed")
-    void otherWritesCountThoughAFeedWroteToo() throws IOException {
-        restoreBesideAFeedAndAWriter("slow-beside");
-        assertThat(rows()).as("the write beside a feed").contains("b=1");
+    void aBackupWhoseNotesLieAmongItsRowsIsReadWhole() throws IOException {
+        backUp("slow-layout", true);
+        rewriteBackup(_ -> true);
+        create("slow-layout-anew");
+
+        restore(false, () -> add("a", "first"));
+        feed(1);
+
+        assertThat(rows()).containsExactly("a=1", "fed=1");
+    }
+
+    /** With its notes first and in one block, as release 0.5.0 may have had them. The metadata stays. */
+    private void rewriteBackup(Predicate<KeptKey> keep) throws IOException {
+        File backup = dir.resolve("all.backup").toFile();
+        File draft = dir.resolve("draft").toFile();
+        try (var in = new DataFileReader<ByteBuffer>(backup, new GenericDatumReader<>());
+                var out = new DataFileWriter<ByteBuffer>(new GenericDatumWriter<>())) {
+            in.getMetaKeys().stream()
+                    .filter(key -> key.startsWith("tarn."))
+                    .forEach(key -> out.setMeta(key, in.getMeta(key)));
+            out.create(BackupFile.SCHEMA, draft);
+            List<KeptKey> items = new ArrayList<>();
+            for (ByteBuffer item : in) {
+                items.add(KeptKey.parseFrom(item));
+            }
+            items.sort(Comparator.comparing(item -> !BackupFile.isNote(item)));
+            for (KeptKey item : Iterables.filter(items, keep::test)) {
+                out.append(ByteBuffer.wrap(item.toByteArray()));
+            }
+        }
+        Files.move(draft.toPath(), backup.toPath(), StandardCopyOption.REPLACE_EXISTING);
     }
 
     @Test
     void itStopsIfItsDatasetJoinsAGroupOrIsMadeAnew() throws IOException {
         create("slow-partner");
         backUp("slow-joined", false);
-        assertThatThrownBy(() -> restore(true, () -> cluster.tarn("group", "create", "slow", name, "slow-partner")))
-                .hasMessageContaining("joined or left a group");
+        assertThatThrownBy(() ->
+                        restore(true, () -> cluster.tarn("group", "create", "slow", name, "slow-partner"), () -> {}))
+                .hasMessageContaining("belongs to group slow");
 
         cluster.tarn("group", "delete", "slow");
-        assertThatThrownBy(() -> restore(true, () -> {
-                    cluster.tarn("dataset", "delete", name, "--confirm");
-                    create(name);
-                }))
-                .hasMessageContaining(name);
+        Step remake = () -> {
+            cluster.tarn("dataset", "delete", name, "--confirm");
+            create(name);
+        };
+        assertThatThrownBy(() -> restore(true, remake, () -> {})).isInstanceOf(TarnException.class);
         assertThat(rows()).isEmpty();
-    }
-
-    @Test
-    void oneThatLeavesTheFeedsStopsIfAnotherHasSetThemBack() throws IOException {
-        backUp("slow-overlap", true);
-        try (InputFiles files = InputFiles.find(List.of(dir.resolve("all.backup")))) {
-            DatasetRestore leaving = start(files, true, true);
-            DatasetRestore rewinding = start(files, true, false);
-            long version = rewinding.push(rewinding.begin(notes::add), _ -> {}).version();
-
-            assertThatThrownBy(() -> leaving.begin(notes::add)).hasMessageContaining("An unfinished restore");
-            rewinding.resumeFeeds(version, notes::add);
-        }
-        feed(2);
-        assertThat(rows()).containsExactly("a=1", "fed=2");
-    }
-
-    private DatasetRestore start(InputFiles files, boolean confirmed, boolean leaveFeeds) {
-        Cut start = await(Cut.take(client, name, Duration.ZERO));
-        return new DatasetRestore(client, await(client.admin().describe(name)), start, files, confirmed, leaveFeeds);
-    }
-
-    private void restoreBesideAFeedAndAWriter(String dataset) throws IOException {
-        backUp(dataset, true);
-        restore(true, () -> {
-            add("b", "later");
-            feed(2);
-        });
     }
 
     private interface Step {
         void run() throws IOException;
     }
 
-    private void restore(boolean confirmed, Step meanwhile) throws IOException {
+    private void restore(boolean confirmed, Step afterCut) throws IOException {
+        restore(confirmed, () -> {}, afterCut);
+    }
+
+    private void restore(boolean confirmed, Step beforeCut, Step afterCut) throws IOException {
         try (InputFiles files = InputFiles.find(List.of(dir.resolve("all.backup")))) {
-            DatasetRestore restore = start(files, confirmed, false);
-            meanwhile.run();
-            restore.rehearse();
-            PushJob job = restore.begin(notes::add);
-            restore.resumeFeeds(restore.push(job, _ -> {}).version(), notes::add);
+            DatasetRestore restore =
+                    new DatasetRestore(client, await(client.admin().describe(name)), files, false);
+            beforeCut.run();
+            DatasetRestore.run(client, List.of(restore), confirmed, note -> {
+                notes.add(note);
+                if (note.contains("writes and patches from now on are kept")) {
+                    assertDoesNotThrow(afterCut::run);
+                }
+            });
         }
+    }
+
+    private void patch(String key) throws IOException {
+        String cut = await(Cut.take(client, name, Duration.ZERO)).text();
+        cluster.tarn("push", name, file("id,n\n" + key + ",2\n"), "--patch", "--as-of", cut);
     }
 
     private void create(String dataset) {

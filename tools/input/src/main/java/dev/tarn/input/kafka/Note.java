@@ -62,7 +62,7 @@ record Note(
         }
 
         boolean isOf(FeedEpoch other) {
-            return feed == other.index() && epoch == other.epoch();
+            return other.continues(feed, epoch);
         }
 
         Round sendingTo(long end) {

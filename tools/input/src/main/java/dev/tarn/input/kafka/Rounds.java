@@ -196,7 +196,10 @@ final class Rounds {
             if (round == null || !round.isOf(epoch)) {
                 return start.in(new Round(epoch, newRound.get(), offset, offset), offset);
             }
-            return round.generation() == epoch.generation() ? start : afterLoss(source, start, round);
+            // What it sent while a restore began has been acknowledged, and hasn't counted.
+            return round.generation() == epoch.generation() && round.epoch() == epoch.epoch()
+                    ? start
+                    : afterLoss(source, start, round);
         });
     }
 

@@ -1,0 +1,165 @@
+package dev.tarn.push;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import dev.tarn.client.Admin;
+import dev.tarn.client.Internal;
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.MarkRecords;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginRestore;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbortReasons;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.RestoreRules;
+import dev.tarn.push.feed.FeedRewind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/**
+ * One restore of a dataset or a group, from the side of the process that has the backups: {@link #hold}, {@link #begin} for each part, an
+ * upload and a seal for each of those pushes, and then {@link #serve} or {@link #abort}. No method blocks.
+ *
+ * <p>The process may die at any point. {@link RestoreRules} has the stages, and a controller finishes or undoes them.
+ */
+@Internal
+public final class RestoreJob {
+    private static final Duration SWAP_TIMEOUT = Duration.ofHours(6);
+    private static final Duration END_TIMEOUT = Duration.ofMinutes(5);
+
+    /**
+     * One dataset's share.
+     *
+     * @param backup as {@link BackupIds#finish} gave it, since the ids must be in the stream before the cut
+     * @param feeds empty if they are to go on where they are
+     * @param bytes the backup's size, or 0 if unknown
+     */
+    public record Part(Dataset dataset, Exported backup, Optional<FeedRewind> feeds, long bytes) {
+        private String name() {
+            return dataset.getSpec().getName();
+        }
+    }
+
+    private final TarnClient client;
+    private final Admin admin;
+    private final long id;
+    private final List<Part> parts;
+    /** Empty for a dataset that is in none. */
+    private final String group;
+
+    private final List<PushJob> pushes = new CopyOnWriteArrayList<>();
+
+    /** @param parts one dataset, or all members of a group */
+    public RestoreJob(TarnClient client, List<Part> parts) {
+        this.client = client;
+        this.parts = List.copyOf(parts);
+        admin = client.admin();
+        id = admin.newId();
+        group = parts.get(0).dataset.getGroup();
+    }
+
+    /**
+     * Records the restore, and pauses the feeds. It takes the place of any other restore that isn't served yet.
+     *
+     * @param confirmed whether it may replace rows and writes
+     */
+    public CompletableFuture<ClusterState> hold(boolean confirmed) {
+        BeginRestore.Builder begin = BeginRestore.newBuilder().setId(id).setConfirmed(confirmed);
+        for (Part part : parts) {
+            begin.addDatasetIds(part.dataset.getId());
+            part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
+        }
+        Command.Builder command = group.isEmpty()
+                ? about(parts.get(0))
+                : Command.newBuilder().setDataset(group).addAllMembers(Lists.transform(parts, Part::name));
+        return admin.submit(command.setBeginRestore(begin).build());
+    }
+
+    /** Takes the part's cut. Writes and patches from then on count on top of its backup. Seal a group's pushes as held. */
+    public CompletableFuture<PushJob> begin(Part part) {
+        return completedFuture(part)
+                .thenCompose(this::uploadMarks)
+                .thenCompose(
+                        feeds -> PushJob.begin(client, part.name(), AsOf.restoring(part.backup, id, feeds), part.bytes))
+                .thenApply(push -> {
+                    pushes.add(push);
+                    return push;
+                });
+    }
+
+    /** The same record silences the feeds' senders, whose writes would otherwise count after the cut and then be sent again. */
+    private CompletableFuture<List<Feed>> uploadMarks(Part part) {
+        Dataset held = States.requireDataset(admin.state(), part.name(), part.dataset.getId());
+        if (!isOwn(held)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The restore of " + part.name() + " was undone, or another has taken its place");
+        }
+        if (part.feeds.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        FeedRewind.Plan plan = part.feeds.get().plan(admin.state(), held);
+        int partitions = plan.feeds().isEmpty() ? 0 : held.getSpec().getPartitions();
+        return StreamMarks.all(IntStream.range(0, partitions)
+                        .mapToObj(partition -> client.log()
+                                .append(
+                                        Topic.stream(held),
+                                        partition,
+                                        MarkRecords.passing(held, plan.marks(partition))))
+                        .toList())
+                .thenApply(offsets -> plan.feeds());
+    }
+
+    /** Once all pushes are sealed. Completes with their version when the healthy regions serve that, and the feeds go on. */
+    public CompletableFuture<Long> serve() {
+        CompletableFuture<Long> served = group.isEmpty()
+                ? pushes.get(0).awaitDone().thenApply(PushResult::version)
+                : admin.group(group)
+                        .activate(Lists.transform(pushes, push -> push.target().pushId()), SWAP_TIMEOUT);
+        return served.thenCompose(version -> ended().handle((state, failure) -> {
+            if (failure != null) {
+                throw new TarnException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "The backup is served as version " + version
+                                + ", but the feeds still wait. The controllers wake them by themselves",
+                        TarnException.from(failure));
+            }
+            return version;
+        }));
+    }
+
+    /** Undoes it unless it is served, and completes once the feeds go on. */
+    public CompletableFuture<ClusterState> abort() {
+        pushes.forEach(push -> push.stopWriting(AbortReasons.RESTORE_UNDONE));
+        return StreamMarks.all(parts.stream()
+                        .map(part ->
+                                admin.submit(about(part).setAbortRestore(id).build()))
+                        .toList())
+                .thenCompose(states -> ended());
+    }
+
+    private CompletableFuture<ClusterState> ended() {
+        return admin.awaitState(
+                state -> state.getDatasetsMap().values().stream().noneMatch(this::isOwn), END_TIMEOUT);
+    }
+
+    private boolean isOwn(Dataset dataset) {
+        return dataset.getRestore().getId() == id;
+    }
+
+    private static Command.Builder about(Part part) {
+        return Command.newBuilder().setDataset(part.name()).setDatasetId(part.dataset.getId());
+    }
+}

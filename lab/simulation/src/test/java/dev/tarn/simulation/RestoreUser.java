@@ -1,0 +1,354 @@
+package dev.tarn.simulation;
+
+import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.tarn.client.Cut;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.RestoreJob;
+import dev.tarn.simulation.Oracle.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Restores a dataset or a group beside its feeds, writers, patches, checkpoints, growth and faults. The command is killed or gives up at any
+ * step. The oracle knows nothing of marks or stages: a served restore has the backup, all that came after its cut, and then the feed's
+ * messages since the backup. Any other restore changes nothing.
+ */
+final class RestoreUser {
+    private final class Member {
+        final String name;
+        final Oracle oracle = new Oracle(false);
+        final Judge judge = new Judge(oracle);
+        final UserWrites writes;
+        final UserReads reads;
+        final SimFeed feed;
+        final List<Oracle.Write> messages = new ArrayList<>();
+        /** How many of the messages the served version has. */
+        int counted;
+
+        int countedInBackup;
+        SimBackup backup;
+        Version current = Version.EMPTY;
+
+        Member(String name) {
+            this.name = name;
+            writes = new UserWrites(simulation, name, oracle, judge);
+            reads = new UserReads(simulation, name, judge);
+            feed = new SimFeed(world, user, name, writes.session);
+        }
+
+        Oracle.Cut now() {
+            return new Oracle.Cut(oracle.writes().size(), ++ranks);
+        }
+
+        void addMessage() {
+            int key = world.random.nextInt(Oracle.KEYS);
+            long stamp = 1_000L * (messages.size() + 1);
+            messages.add(
+                    world.oneIn(4)
+                            ? new Oracle.Write(key, Oracle.Change.PUT, Map.of("order", 0L, "required", stamp))
+                            : new Oracle.Write(key, Oracle.Change.ADD, Map.of("sum", stamp)));
+        }
+
+        /** Its sender starts at any earlier message. */
+        void catchUp() {
+            for (int from = Math.max(0, counted - world.random.nextInt(8)); counted < messages.size(); from = counted) {
+                oracle.add(messages.get(counted++));
+                feed.send(encoded(counted), from);
+                judge.saved(world.scheduler.nowMs());
+            }
+        }
+
+        List<dev.tarn.push.write.Change> encoded(int count) {
+            Dataset dataset = feed.describe();
+            return Lists.transform(messages.subList(0, count), message -> UserFeed.change(dataset, oracle, message));
+        }
+    }
+
+    private record Load(Member member, PushJob job, Oracle.Push data, long epochBefore) {}
+
+    private final Simulation simulation;
+    private final World world;
+    private final Multiset<String> done;
+    private final UserCommands commands;
+    private final SimClient user;
+    private final List<Member> members;
+    private int ranks;
+    private boolean calm = true;
+
+    RestoreUser(Simulation simulation, Multiset<String> done, boolean ofGroup) {
+        this.simulation = simulation;
+        this.done = done;
+        world = simulation.world;
+        commands = new UserCommands(world, done);
+        user = world.newClient("user", world.pick(World.REGIONS));
+        members = ofGroup ? List.of(new Member("left"), new Member("right")) : List.of(new Member("alone"));
+    }
+
+    void run() {
+        world.scheduler.after(3_000, simulation.traffic::stop);
+        members.forEach(this::create);
+        if (members.size() > 1) {
+            await(user.admin().group("both").create(List.of("left", "right")));
+        }
+        members.forEach(member -> member.reads.start());
+        work(16);
+        calm = false;
+        RandomSchedule.inBackground(simulation, 8_000);
+        work(6);
+        simulation.faults.heal();
+        world.scheduler.runFor(20_000);
+        work(4);
+        for (Member member : members) {
+            world.scheduler.await(
+                    PATIENCE_MS, () -> readOwnWrites(member) ? Optional.empty() : Optional.of("no read is answered"));
+            member.reads.stop();
+            done.add("answer", member.judge.check());
+        }
+    }
+
+    private void create(Member member) {
+        DatasetSpec spec = DatasetSpec.newBuilder()
+                .setName(member.name)
+                .addKeyColumns("id")
+                .setPartitions(world.random.nextInt(1, 3))
+                .setKeep(world.random.nextInt(1, 4))
+                .setCheckpointMs(world.oneIn(2) ? world.random.nextLong(2_000, 6_000) : 0)
+                .build();
+        await(user.admin().createDataset(spec, Oracle.SCHEMA));
+        await(user.admin().submit(UserFeed.creation(member.name)));
+        member.writes.write(true);
+    }
+
+    private void work(int steps) {
+        for (int left = steps; left > 0; left--) {
+            for (Member member : members) {
+                writeSome(member);
+                for (int more = world.random.nextInt(4); more > 0; more--) {
+                    member.addMessage();
+                }
+                member.catchUp();
+                readOwnWrites(member);
+            }
+            Member one = world.pick(members);
+            world.pick(List.<Runnable>of(
+                            this::backUp,
+                            this::restore,
+                            this::restore,
+                            () -> patch(one),
+                            () -> grow(one),
+                            () -> world.scheduler.runFor(world.random.nextLong(7_000))))
+                    .run();
+        }
+    }
+
+    private void writeSome(Member member) {
+        for (int left = world.random.nextInt(4); left > 0; left--) {
+            member.writes.write(calm);
+        }
+    }
+
+    private void grow(Member member) {
+        int partitions = Partitions.count(member.feed.describe());
+        if (partitions < 4 && calm) {
+            commands.attempt("growth", user.admin().grow(member.name, 2 * partitions, Duration.ofSeconds(60)), false);
+        }
+    }
+
+    private void patch(Member member) {
+        if (!calm) {
+            return;
+        }
+        var data = new Oracle.Push(
+                "patch " + ranks, true, member.current.label(), member.now(), commands.someRows(true, member.writes));
+        AsOf cut = AsOf.cut(await(Cut.take(user.tarn(), member.name, Duration.ZERO)));
+        // A checkpoint may pass the cut first.
+        commands.attempt("begin", PushJob.begin(user.tarn(), member.name, cut, 0, PushOptions.DEFAULT.asPatch()), false)
+                .ifPresent(job -> {
+                    PushResult result = await(commands.write(job, data, member.oracle)
+                            .thenCompose(task -> job.commit(List.of(task), PushJob.Option.UNCHECKED)));
+                    member.current = member.current.after(data);
+                    member.judge.served(result.version(), member.current);
+                    done.add(member.feed.describe().hasRestore() ? "patch during a restore" : "patch");
+                });
+    }
+
+    private void backUp() {
+        List<SimBackup> next = new ArrayList<>();
+        for (Member member : members) {
+            Dataset dataset = member.feed.describe();
+            var backup = new SimBackup(
+                    new Oracle.Backup(member.current, member.oracle.writes().size(), false));
+            long version = States.currentVersion(dataset).getNumber();
+            if (commands.attempt("backup", backup.take(world, user, dataset, version, member.writes.session), false)
+                            .isEmpty()
+                    || !backup.hasMarksOf(dataset)) {
+                return;
+            }
+            next.add(backup);
+        }
+        for (Member member : members) {
+            member.backup = next.get(members.indexOf(member));
+            member.countedInBackup = member.counted;
+        }
+    }
+
+    private void restore() {
+        if (members.getFirst().backup == null) {
+            backUp();
+            return;
+        }
+        List<Load> loads;
+        boolean sealing;
+        do {
+            RestoreProcess command = new RestoreProcess();
+            loads = command.run();
+            sealing = command.sealing;
+        } while (!sealing && world.oneIn(3) && done.add("next restore at once"));
+        for (Member member : members) {
+            world.scheduler.await(PATIENCE_MS, () -> {
+                member.writes.write(calm);
+                world.scheduler.runFor(3_000);
+                return member.feed.describe().hasRestore() ? Optional.of("the restore has no end") : Optional.empty();
+            });
+        }
+        List<Load> served = loads.stream().filter(this::noteIfServed).toList();
+        world.scheduler.check(
+                served.isEmpty() || served.size() == members.size(), () -> "Only a part of the group was restored");
+        done.add(served.isEmpty() ? "undone restore" : "restore");
+    }
+
+    private boolean noteIfServed(Load load) {
+        Member member = load.member;
+        Optional<Push> served = States.push(
+                        member.feed.describe(), load.job.target().pushId())
+                .filter(push -> push.getStage() == Push.Stage.ACTIVATED);
+        served.ifPresent(push -> {
+            member.current = member.current.after(load.data);
+            member.judge.served(push.getVersion(), member.current);
+            member.counted = member.countedInBackup;
+            member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
+        });
+        return served.isPresent();
+    }
+
+    /** One run of the command, in a process that dies after some of its tasks, or between two of its steps. */
+    private final class RestoreProcess {
+        final SimClient client = world.newClient("restore " + ++ranks, world.pick(World.REGIONS));
+        final CompletableFuture<Void> death = new CompletableFuture<>();
+        final List<Load> loads = new ArrayList<>();
+        boolean sealing;
+
+        List<Load> run() {
+            if (world.oneIn(3)) {
+                client.process().afterSteps(world.random.nextInt(1, 120), () -> die("at a task"));
+            }
+            List<Long> epochs = members.stream()
+                    .map(member -> member.feed.feed().getEpoch())
+                    .toList();
+            List<RestoreJob.Part> parts = new ArrayList<>();
+            for (Member member : members) {
+                Dataset dataset = member.feed.describe();
+                step(
+                                "ids",
+                                () -> client.admin()
+                                        .describe(member.name)
+                                        .thenCompose(_ -> member.backup.carryIds(client, dataset)))
+                        .ifPresent(_ -> parts.add(member.backup.part(dataset, true)));
+            }
+            if (parts.size() == members.size()) {
+                RestoreJob restore = new RestoreJob(client.tarn(), parts);
+                boolean served = step("hold", () -> restore.hold(true))
+                        .flatMap(_ -> step(
+                                "cut",
+                                () -> StreamMarks.all(
+                                        parts.stream().map(restore::begin).toList())))
+                        .filter(jobs -> load(jobs, epochs))
+                        .flatMap(_ -> step("serve", restore::serve))
+                        .isPresent();
+                if (!served) {
+                    step("abort of a restore", restore::abort);
+                }
+            }
+            client.process().kill();
+            return loads;
+        }
+
+        private boolean load(List<PushJob> jobs, List<Long> epochs) {
+            for (Member member : members) {
+                int index = members.indexOf(member);
+                var data =
+                        new Oracle.Push("restore " + ranks, false, "", member.now(), Map.of(), member.backup.meaning);
+                loads.add(new Load(member, jobs.get(index), data, epochs.get(index)));
+            }
+            for (Load load : loads) {
+                Member member = load.member;
+                writeSome(member);
+                member.addMessage();
+                member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
+                if (world.oneIn(2)) {
+                    patch(member);
+                }
+            }
+            return !world.oneIn(6) && loads.stream().allMatch(this::upload);
+        }
+
+        private boolean upload(Load load) {
+            return step("upload", () -> load.member.backup.writeTo(load.job))
+                    .flatMap(task -> step("seal", () -> {
+                        sealing = true;
+                        return load.job
+                                .seal(List.of(task), PushJob.Option.UNCHECKED)
+                                .thenApply(_ -> true);
+                    }))
+                    .isPresent();
+        }
+
+        private <T> Optional<T> step(String what, Supplier<CompletableFuture<T>> action) {
+            if (world.oneIn(16)) {
+                die("before its " + what);
+            }
+            if (death.isDone()) {
+                return Optional.empty();
+            }
+            CompletableFuture<T> step = action.get();
+            await(CompletableFuture.anyOf(death, step.handle((_, _) -> true)));
+            return death.isDone() ? Optional.empty() : commands.attempt(what, step, calm);
+        }
+
+        private void die(String when) {
+            if (death.complete(null)) {
+                client.process().kill();
+                done.add("kill " + when);
+            }
+        }
+    }
+
+    private boolean readOwnWrites(Member member) {
+        return await(member.reads.read(
+                "the writer",
+                world.pick(simulation.traffic.clients()),
+                member.writes.session,
+                member.oracle.writes().size()));
+    }
+
+    private <T> T await(CompletableFuture<T> step) {
+        return world.scheduler.await(PATIENCE_MS, "A step of the user", step);
+    }
+}

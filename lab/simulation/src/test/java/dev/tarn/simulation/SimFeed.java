@@ -1,0 +1,60 @@
+package dev.tarn.simulation;
+
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.push.feed.Marker;
+import dev.tarn.push.write.Change;
+import java.util.List;
+import java.util.Optional;
+
+/** Sends numbered messages as a real feed does: it waits while it is paused, and starts over if its epoch has ended. */
+record SimFeed(World world, SimClient client, String dataset, Session session) {
+    /** The messages from this index on. Those that have counted must not count again. */
+    void send(List<Change> messages, int from) {
+        long epoch;
+        do {
+            world.scheduler.await(
+                    RandomUser.PATIENCE_MS,
+                    () -> feed().getPaused() ? Optional.of("the feed still waits") : Optional.empty());
+            epoch = feed().getEpoch();
+            sendIn(epoch, messages, from);
+        } while (feed().getEpoch() != epoch || feed().getPaused());
+    }
+
+    /** As a sender that hasn't heard of a later epoch. */
+    void sendIn(long epoch, List<Change> messages, int from) {
+        Marker marker = new Marker(describe().getSpec(), 0, epoch, 0);
+        for (int index = from; index < messages.size(); index++) {
+            List<Write> write = List.of(marker.mark(messages.get(index), index).write());
+            world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
+                var sent = client.tarn().raw(dataset).writeAsync(write, session);
+                return Optional.ofNullable(world.scheduler
+                                .await(RandomUser.PATIENCE_MS, "A write", sent)
+                                .failure())
+                        .map(failure -> "a feed's write is not saved: " + failure.getMessage());
+            });
+        }
+    }
+
+    Feed feed() {
+        return FeedRules.at(describe(), 0);
+    }
+
+    /** By the controllers' word, however long that takes. */
+    Dataset describe() {
+        Dataset[] found = {null};
+        world.scheduler.await(
+                RandomUser.PATIENCE_MS,
+                () -> world.scheduler.await(
+                        RandomUser.PATIENCE_MS,
+                        "A look at the dataset",
+                        client.admin().describe(dataset).handle((now, failure) -> {
+                            found[0] = now;
+                            return Optional.ofNullable(failure).map(Throwable::getMessage);
+                        })));
+        return found[0];
+    }
+}
