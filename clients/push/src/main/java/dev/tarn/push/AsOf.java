@@ -7,7 +7,6 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
-import dev.tarn.proto.Feed;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
@@ -97,14 +96,13 @@ public final class AsOf {
     }
 
     /** For a restore's push, which discards all streamed writes that the backup isn't known to have. See {@link RestoreJob}. */
-    static AsOf restoring(Exported backup, long restoreId, List<Feed> feeds) {
+    static AsOf restoring(Exported backup, BeginPush ofRestore) {
         return new AsOf((client, dataset) -> discardingAllBut(backup, NOW)
                 .request(client, dataset)
                 .thenApply(begin -> begin.toBuilder()
                         .clearRowCuts()
                         .setOfRestore(true)
-                        .setRestoreId(restoreId)
-                        .addAllRestoredFeeds(feeds)
+                        .mergeFrom(ofRestore)
                         .build()));
     }
 

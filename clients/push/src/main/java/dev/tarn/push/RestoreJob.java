@@ -6,15 +6,14 @@ import com.google.common.collect.Lists;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
-import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
-import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
@@ -92,7 +91,7 @@ public final class RestoreJob {
         return completedFuture(part)
                 .thenCompose(this::uploadMarks)
                 .thenCompose(
-                        feeds -> PushJob.begin(client, part.name(), AsOf.restoring(part.backup, id, feeds), part.bytes))
+                        fields -> PushJob.begin(client, part.name(), AsOf.restoring(part.backup, fields), part.bytes))
                 .thenApply(push -> {
                     pushes.add(push);
                     return push;
@@ -100,26 +99,26 @@ public final class RestoreJob {
     }
 
     /** The same record silences the feeds' senders, whose writes would otherwise count after the cut and then be sent again. */
-    private CompletableFuture<List<Feed>> uploadMarks(Part part) {
+    private CompletableFuture<BeginPush> uploadMarks(Part part) {
         Dataset held = States.requireDataset(admin.state(), part.name(), part.dataset.getId());
         if (!isOwn(held)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The restore of " + part.name() + " was undone, or another has taken its place");
         }
+        BeginPush.Builder begin = BeginPush.newBuilder().setRestoreId(id);
         if (part.feeds.isEmpty()) {
-            return completedFuture(List.of());
+            return completedFuture(begin.build());
         }
         FeedRewind.Plan plan = part.feeds.get().plan(admin.state(), held);
         int partitions = plan.feeds().isEmpty() ? 0 : held.getSpec().getPartitions();
         return StreamMarks.all(IntStream.range(0, partitions)
-                        .mapToObj(partition -> client.log()
-                                .append(
-                                        Topic.stream(held),
-                                        partition,
-                                        MarkRecords.passing(held, plan.marks(partition))))
+                        .mapToObj(
+                                partition -> client.log().append(Topic.stream(held), partition, plan.record(partition)))
                         .toList())
-                .thenApply(offsets -> plan.feeds());
+                .thenApply(offsets -> begin.addAllRestoredFeeds(plan.feeds())
+                        .addAllRestoredOrigins(plan.origins())
+                        .build());
     }
 
     /** Once all pushes are sealed. Completes with their version when the healthy regions serve that, and the feeds go on. */

@@ -7,6 +7,7 @@ import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
 import java.util.List;
@@ -26,6 +27,21 @@ public final class MarkRecords {
                 .addAllMarks(marks)
                 .build()
                 .toByteArray();
+    }
+
+    /**
+     * Has a backup's marks. Throws if they are past the limits, since replicas would skip the record.
+     *
+     * @param ahead those that only some of the backup's partitions have reached, each below its origin
+     */
+    public static byte[] restoring(Dataset dataset, List<Mark> marks, List<Marks> ahead) {
+        StreamRecord record = StreamMarks.mark(dataset)
+                .setFormat(ahead.isEmpty() ? FORMAT : CARRYING_FORMAT)
+                .addAllMarks(marks)
+                .addAllLostMarks(ahead)
+                .build();
+        MarkTable.validate(record);
+        return record.toByteArray();
     }
 
     /** Keeps the marks of a stretch that is about to be trimmed. */

@@ -148,7 +148,9 @@ final class JudgedDataset {
         var meaning = new Oracle.Backup(saved.of(), saved.writes(), pushed, saved.file());
         var data = new Oracle.Push(
                 "restore " + ++commands.rowsPushed, false, saved.of().label(), nextCut(), Map.of(), meaning);
-        return (pushed ? begin(data, backup.pushing(), true) : commands.attempt("begin", restore.begin(part()), true))
+        return (pushed
+                        ? commands.freshCut(client, name).flatMap(cut -> begin(data, backup.pushing(cut), true))
+                        : commands.attempt("begin", restore.begin(part()), true))
                 .flatMap(job -> seal(new Written(job, data, null), backup.writeTo(job), true));
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.RecordWrite;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;

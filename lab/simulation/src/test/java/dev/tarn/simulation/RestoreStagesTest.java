@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.Cut;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.control.States;
@@ -17,10 +19,12 @@ import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,7 +46,7 @@ class RestoreStagesTest {
     private static final class Run {
         final Quiet quiet;
         final SimFeed feed;
-        final SimBackup backup;
+        SimBackup backup;
         SimClient command;
         RestoreJob restore;
 
@@ -59,9 +63,13 @@ class RestoreStagesTest {
         }
 
         List<Change> messages(int count) {
+            return Collections.nCopies(count, addition(KEY));
+        }
+
+        Change addition(long key) {
             Write add = Write.add(
-                    Keys.bytes(KEY), DatasetCodec.of(quiet.dataset()).updates().amounts(Map.of("whole", 1L)));
-            return Collections.nCopies(count, new Change(Change.Kind.ADD, Keys.bytes(KEY), add, 0, null));
+                    Keys.bytes(key), DatasetCodec.of(quiet.dataset()).updates().amounts(Map.of("whole", 1L)));
+            return new Change(Change.Kind.ADD, Keys.bytes(key), add, 0, null);
         }
 
         void restoreThrough(Step last, boolean rewinds) {
@@ -212,6 +220,40 @@ class RestoreStagesTest {
             assertThat(run.feed.feed().getTrust()).isNotEqualTo(Feed.Trust.LOST);
             run.feed.send(run.messages(35), 0);
             run.assertAllRead(KEY, 35);
+        });
+    }
+
+    /** H1275. The keys lie in all partitions, each of which is saved a few messages after the one before. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGrownDatasetsBackupTakesRunningFeedsBack(boolean withLoss) {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            Run run = new Run(quiet);
+            quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
+            quiet.runFor(60_000);
+            List<Change> messages = new ArrayList<>(run.messages(20));
+            Runnable round = () -> {
+                LongStream.range(10, 40).forEach(key -> messages.add(run.addition(key)));
+                run.feed.send(messages, messages.size() - 30);
+                quiet.runFor(2_000);
+            };
+            run.backup = new SimBackup(new Oracle.Backup(null, 0, false));
+            for (int partition = 0; partition < 4; partition++) {
+                round.run();
+                quiet.await(run.backup.takePartition(quiet.world, quiet.client, quiet.dataset(), partition));
+            }
+            round.run();
+            long beforeHold = quiet.logEnd();
+
+            run.restoreWhole();
+            if (withLoss) {
+                run.lose(beforeHold);
+            }
+            run.feed.send(messages, 0);
+
+            quiet.runFor(5_000);
+            assertThat(LongStream.range(10, 40).map(key -> quiet.read(key, ReadOptions.DEFAULT)))
+                    .containsOnly(5L);
         });
     }
 

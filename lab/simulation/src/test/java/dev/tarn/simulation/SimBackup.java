@@ -45,18 +45,32 @@ final class SimBackup {
                         .build()));
         CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
         for (int partition = 0; partition < Partitions.count(dataset); partition++) {
-            ScanRows.Builder scan = ScanRows.newBuilder()
-                    .setDatasetId(dataset.getId())
-                    .setPartition(partition)
-                    .setDoublings(dataset.getSpec().getDoublings())
-                    .setVersion(version)
-                    .setScanId(client.admin().newId())
-                    .setBackup(true)
+            ScanRows.Builder scan = scan(client, dataset, version, partition)
                     .setMinPosition(writes.position(Partitions.inStream(dataset, partition)));
             all = all.thenCompose(
                     _ -> pages(world, client, world.pick(world.servers).config.address(), scan));
         }
         return all;
+    }
+
+    /** Call it for each partition in turn. */
+    CompletableFuture<Boolean> takePartition(World world, SimClient client, Dataset dataset, int partition) {
+        mark.getWritesBuilder().setDatasetId(dataset.getId());
+        return pages(
+                world,
+                client,
+                world.pick(world.servers).config.address(),
+                scan(client, dataset, States.currentVersion(dataset).getNumber(), partition));
+    }
+
+    private static ScanRows.Builder scan(SimClient client, Dataset dataset, long version, int partition) {
+        return ScanRows.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setDoublings(dataset.getSpec().getDoublings())
+                .setVersion(version)
+                .setScanId(client.admin().newId())
+                .setBackup(true);
     }
 
     private CompletableFuture<Boolean> pages(World world, SimClient client, String server, ScanRows.Builder scan) {

@@ -108,7 +108,8 @@ final class UserGuards {
         }
         PushJob restore = require(SimBackup.beginRestore(
                 client, backup.part(require(client.admin().describe(name)), false)));
-        require(backup.writeToNew(restore).thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
+        require(backup.writeToNew(restore)
+                .thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
 
         var begun = PushJob.begin(client.tarn(), name, AsOf.DEFAULT, 0, labelled());
         expect("undated push", begun, !dataset.oracle.writes().isEmpty(), "how recent its data is")

@@ -158,15 +158,12 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Whether a sender must ask for its {@link FeedMarks} before it sends anything a second time. */
     public boolean mayLackMarks() {
-        return mayLackMarks(feed, generation);
+        // A loss may have taken the marks with which a restore began the epoch.
+        return mayLackMarks(feed, generation) || (feed.hasMarksFrom() && generation > 0);
     }
 
     static boolean mayLackMarks(FeedOrBuilder feed, long generation) {
-        return switch (feed.getTrust()) {
-            case WHOLE -> feed.hasMarksFrom() && generation > 0;
-            case UNRECORDED -> generation > 0;
-            case MAY_BE_PARTIAL, LOST, UNRECOGNIZED -> true;
-        };
+        return feed.getTrust() != Feed.Trust.WHOLE && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0);
     }
 
     /** If not, writes that the log has acknowledged since may not have counted. */

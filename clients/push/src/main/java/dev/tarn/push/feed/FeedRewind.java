@@ -1,13 +1,16 @@
 package dev.tarn.push.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.KeptLoss;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
@@ -15,14 +18,15 @@ import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.BackupRuns;
 import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.rules.FeedRules;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,44 +36,36 @@ import java.util.stream.Stream;
 public final class FeedRewind {
 
     private static final int BACKUPS_KEPT = 32;
+    /** Leaves room for the origins of all siblings within one generation of positions. */
+    private static final long ORIGIN_MASK = -1L << 20;
 
     private final List<Feed> feeds;
-    private final Map<Integer, List<Mark>> marksByPartition;
+    private final SiblingMarks marks;
     private final SavedWrites writes;
     private final boolean partial;
 
-    private FeedRewind(
-            List<Feed> feeds, Map<Integer, List<Mark>> marksByPartition, SavedWrites writes, boolean partial) {
+    private FeedRewind(List<Feed> feeds, SiblingMarks marks, SavedWrites writes, boolean partial) {
         this.feeds = feeds;
-        this.marksByPartition = marksByPartition;
+        this.marks = marks;
         this.writes = writes;
         this.partial = partial;
     }
 
-    /** Empty unless the backup has one set of marks for each partition of the stream. */
+    /** Empty unless the backup says which messages each partition has. */
     public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> asSaved) {
         List<KeptMarks> partitions = BackupRuns.align(asSaved);
-        if (partitions.stream()
-                        .map(kept -> kept.getPartition() % saved.getPartitions())
-                        .distinct()
-                        .count()
-                != saved.getPartitions()) {
+        Optional<SiblingMarks> marks = SiblingMarks.of(saved.getPartitions(), partitions);
+        if (marks.isEmpty()) {
             return Optional.empty();
         }
         List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
-        Map<Integer, List<Mark>> marks = new HashMap<>();
+        if (marks.get().all().stream()
+                .anyMatch(mark -> mark.getFeed() >= feeds.size()
+                        || mark.getEpoch() > feeds.get(mark.getFeed()).getEpoch())) {
+            return Optional.empty();
+        }
         for (KeptMarks kept : partitions) {
-            List<Mark> own = kept.getMarks().getMarksList().stream()
-                    .filter(mark -> mark.getFeed() < FeedRules.MOST_FEEDS)
-                    .toList();
-            if (!kept.hasMarks()
-                    || !epochs(kept.getFeedsList()).equals(epochs(feeds))
-                    || own.stream()
-                            .anyMatch(mark -> mark.getFeed() >= feeds.size()
-                                    || mark.getEpoch()
-                                            > feeds.get(mark.getFeed()).getEpoch())
-                    || !marks.computeIfAbsent(kept.getPartition() % saved.getPartitions(), unused -> own)
-                            .equals(own)) {
+            if (!epochs(kept.getFeedsList()).equals(epochs(feeds))) {
                 return Optional.empty();
             }
             for (int index = 0; index < feeds.size(); index++) {
@@ -78,9 +74,14 @@ public final class FeedRewind {
         }
         return Optional.of(new FeedRewind(
                 feeds,
-                marks,
+                marks.get(),
                 writes,
                 partitions.stream().anyMatch(kept -> kept.getMarks().getPartial())));
+    }
+
+    /** Whether the dataset has enough partitions to keep apart those that the backup saved at different marks. */
+    public boolean fits(Dataset dataset) {
+        return marks.fit(Partitions.count(dataset));
     }
 
     private static List<Long> epochs(List<Feed> feeds) {
@@ -110,26 +111,48 @@ public final class FeedRewind {
             return planned;
         }
 
+        /** What the push has of the messages that the feeds will send again. */
+        public List<KeptLoss> origins() {
+            return marks.agree() || planned.isEmpty() ? List.of() : List.of(marks.origins(firstOrigin()));
+        }
+
+        private long firstOrigin() {
+            return (held.getRestore().getId() | Long.MIN_VALUE) & ORIGIN_MASK;
+        }
+
         /** What the partition needs before the cut: the start of the held epochs, and the backup's marks. */
-        public List<Mark> marks(int partition) {
-            List<Mark> marks = new ArrayList<>(FeedRules.beginnings(held));
-            Map<Integer, List<Mark>> saved = marksByPartition.getOrDefault(partition, List.of()).stream()
+        public byte[] record(int partition) {
+            List<List<Mark>> steps = requireNonNull(marks.steps().get(partition));
+            List<Mark> own = new ArrayList<>(FeedRules.beginnings(held));
+            own.addAll(spare(steps.get(0)));
+            List<Marks> ahead = IntStream.range(1, steps.size())
+                    .mapToObj(step -> Marks.newBuilder()
+                            .setBelow(firstOrigin() + step)
+                            .addAllMarks(spare(steps.get(step)))
+                            .build())
+                    .toList();
+            return MarkRecords.restoring(held, own, ahead);
+        }
+
+        private List<Mark> spare(List<Mark> saved) {
+            Map<Integer, List<Mark>> byFeed = saved.stream()
                     .filter(mark -> mark.getSource() >= 0
                             && mark.getEpoch() == feeds.get(mark.getFeed()).getEpoch())
                     .collect(groupingBy(Mark::getFeed));
-            for (Feed feed : Iterables.filter(planned, Feed::hasMarksFrom)) {
-                // The last mark says that a replica had room for all the others.
-                Mark whole = Mark.newBuilder()
-                        .setSource(MarkTable.NO_SOURCE)
-                        .addPosition(0)
-                        .build();
-                Stream.concat(saved.getOrDefault(feed.getBackupIndex(), List.of()).stream(), Stream.of(whole))
-                        .forEach(mark -> marks.add(mark.toBuilder()
-                                .setFeed(feed.getMarksFrom().getFeed())
-                                .setEpoch(feed.getMarksFrom().getFirstEpoch())
-                                .build()));
-            }
-            return marks;
+            // A feed's last mark says that a replica had room for all the others.
+            Mark whole = Mark.newBuilder()
+                    .setSource(MarkTable.NO_SOURCE)
+                    .addPosition(0)
+                    .build();
+            return planned.stream()
+                    .filter(Feed::hasMarksFrom)
+                    .flatMap(feed -> Stream.concat(
+                                    byFeed.getOrDefault(feed.getBackupIndex(), List.of()).stream(), Stream.of(whole))
+                            .map(mark -> mark.toBuilder()
+                                    .setFeed(feed.getMarksFrom().getFeed())
+                                    .setEpoch(feed.getMarksFrom().getFirstEpoch())
+                                    .build()))
+                    .toList();
         }
     }
 
@@ -220,8 +243,7 @@ public final class FeedRewind {
 
     private boolean hasMarks(Feed feed) {
         int index = feeds.indexOf(feed);
-        return marksByPartition.values().stream()
-                .flatMap(List::stream)
+        return marks.all().stream()
                 .anyMatch(
                         mark -> mark.getFeed() == index && mark.getEpoch() == feed.getEpoch() && mark.getSource() >= 0);
     }
@@ -233,10 +255,10 @@ public final class FeedRewind {
     /** Whether the backup's rows may have messages of the feed that its marks don't show. */
     boolean lacksMarks(Feed feed) {
         int index = feeds.indexOf(feed);
-        List<MarkTable> tables = marksByPartition.values().stream()
-                .map(marks -> new MarkTable()
+        List<MarkTable> tables = marks.lowest().stream()
+                .map(own -> new MarkTable()
                         .add(Marks.newBuilder()
-                                .addAllMarks(Iterables.filter(marks, mark -> mark.getFeed() == index))
+                                .addAllMarks(Iterables.filter(own, mark -> mark.getFeed() == index))
                                 .setPartial(mayBePartial(feed))
                                 .build()))
                 .toList();

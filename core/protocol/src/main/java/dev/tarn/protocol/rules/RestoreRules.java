@@ -120,7 +120,7 @@ public final class RestoreRules {
     }
 
     /** Just before its push is added. */
-    static void load(Dataset.Builder dataset, BeginPush begin) {
+    static void load(Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
         String name = dataset.getSpec().getName();
         RunningRestore restore = dataset.getRestore();
         if (restore.getId() != begin.getRestoreId() || restore.getStage() != Stage.HOLDING) {
@@ -133,10 +133,13 @@ public final class RestoreRules {
         List<Feed> feeds = begin.getRestoredFeedsList();
         if (!begin.getOfRestore()
                 || begin.getPatch()
+                || begin.getRestoredOriginsList().stream()
+                        .anyMatch(origins -> origins.getFromCount() == 0 || origins.getToCount() == 0)
                 || feeds.size() > (restore.getRewinds() ? FeedRules.MOST_FEEDS : 0)
                 || (restore.getRewinds() && !succeed(feeds, dataset.getFeedsList()))) {
             throw Rejections.invalid("The restore's push doesn't fit the dataset's feeds");
         }
+        push.addAllKeptLosses(begin.getRestoredOriginsList());
         dataset.getRestoreBuilder()
                 .setStage(Stage.LOADING)
                 .setPushId(begin.getPushId())

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.FedDataset;
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
@@ -109,7 +108,6 @@ class AwkwardRestoresIT extends FedDataset {
     }
 
     @Test
-    @KnownBug(value = "H1275", failsWith = "--leave-feeds")
     void aGrownDatasetsBackupTakesRunningFeedsBack() throws Exception {
         create("grown-fed", "--retire-after 2s");
         tarn(add(1));
@@ -129,6 +127,11 @@ class AwkwardRestoresIT extends FedDataset {
         }
 
         tarn("restore NAME --confirm" + parts);
+
+        for (int run = 2; run <= 5; run++) {
+            tarn(add(run));
+        }
+        assertThat(rows()).containsExactly("1=5");
     }
 
     @Test

@@ -126,6 +126,12 @@ final class LostWrites {
         List<Marks> lost = new ArrayList<>();
         bounds.tailSet(Math.max(end, dataset.getTrim(partition)), false)
                 .forEach(bound -> lost.add(marks(bound).toBuilder().clearLost().build()));
+        // It may have taken the marks that only some partitions of a restored backup have, whose origins are negative.
+        bounds.tailSet(Math.max(end, dataset.getTrim(partition)), false).stream()
+                .flatMap(bound -> marks(bound).getLostList().stream())
+                .filter(ofBackup -> ofBackup.getBelow() < 0)
+                .distinct()
+                .forEach(lost::add);
         // This loss may have taken what an earlier one handed over.
         for (int generation = 1; generation <= dataset.getGenerationsCount(); generation++) {
             Long offset =

@@ -37,16 +37,17 @@ public final class BackupFeeds {
             }
         });
         DatasetSpec saved = backup.definition().getSpec();
-        boolean samePlaces = placement(saved).equals(placement(dataset.getSpec()));
-        Optional<FeedRewind> rewind =
-                FeedRewind.of(saved, export.getWrites(), marks).filter(_ -> samePlaces);
+        Optional<FeedRewind> known = FeedRewind.of(saved, export.getWrites(), marks);
+        boolean samePlaces = placement(saved).equals(placement(dataset.getSpec()))
+                && known.stream().allMatch(found -> found.fits(dataset));
+        Optional<FeedRewind> rewind = known.filter(_ -> samePlaces);
         if (rewind.isEmpty()
                 && (hasNamed(dataset.getFeedsList())
                         || marks.stream().anyMatch(kept -> hasNamed(kept.getFeedsList())))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     (samePlaces
-                                    ? "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0, and for one that was made during a restore or after a failed one, or while a feed was replayed, or wrote to a dataset that has grown. Add"
+                                    ? "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0, and for one that was made during a restore or after a failed one, or while a feed was replayed. Add"
                                     : "The backup says how far the feeds had come in each partition, but "
                                             + dataset.getSpec().getName()
                                             + " has other partitions or another --place-by. `tarn dataset restore` of the backup creates a dataset that fits. Or add")
