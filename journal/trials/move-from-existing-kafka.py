@@ -26,15 +26,15 @@ def counts(site):
 
 
 with Kafka().start() as kafka, Site(id="old", net=7, kafka=kafka.table, gateways=("east",)) as old, Site(id="new", net=8, regions=("east",)) as new:
-    def feed(site, amount):
+    def feed(site, amount, *options):
         (kafka.dir / "Send.java").write_text(SEND)
         subprocess.run([JAVA, "-cp", f"{LIB}/*", kafka.dir / "Send.java", kafka.bootstrap, str(amount)], check=True, capture_output=True)
-        site.run("ingest", "members", "--brokers", kafka.bootstrap, "--topic", "events", "--add", "n", "--once")
+        site.run("ingest", "members", "--brokers", kafka.bootstrap, "--topic", "events", "--add", "n", "--once", *options)
 
     handmade.TARN = OLD
     old.up().create("members")
     kafka.tool("create", "events", "1")
-    feed(old, 100)
+    feed(old, 100, "--from-beginning")
     setup(add(old, "first")[0] == 200 and old.put("east", "members", "new", 7)[0] == 200, "no write")
     old.run("erase", "members", "p2")
     before = counts(old)

@@ -47,7 +47,10 @@ def test_bytes_and_missing_times_never_become_other_text(client: tarn.Client, cr
 def test_an_erased_key_takes_no_more_writes(client: tarn.Client, create: Create) -> None:
     rows = client.records(create(id="long", name="string")).session()
     rows.write([tarn.Put(1, {"name": "a"}), tarn.Put(2, {"name": "b"})])
-    number = rows.erase([1])
+    copy = create(id="long", name="string")
+    with pytest.warns(UserWarning, match=copy):
+        rows.erase([3])
+    number = rows.erase([1], only=True)
     rows.put(1, {"name": "again"})
     assert rows.get_many([1, 2]).values == [None, {"name": "b"}]
     assert rows.erasure(number) == {"erasure": number, "purged": False, "waiting_for": ["a trim of the stream"]}

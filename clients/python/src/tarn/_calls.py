@@ -2,6 +2,7 @@
 
 import base64
 import json
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta
@@ -225,13 +226,26 @@ class Calls(Generic[V]):
         }
         return Call(self.name, "write", body, lambda reply: None)
 
-    def erase(self, keys: Iterable[Key] = (), *, prefixes: Iterable[Key] = ()) -> Call[int]:
-        """Erases these keys, and all that begin with these `place_by` columns, for good. Returns a number."""
+    def erase(self, keys: Iterable[Key] = (), *, prefixes: Iterable[Key] = (), only: bool = False) -> Call[int]:
+        """Erases these keys, and all that begin with these `place_by` columns, for good. Returns a number.
+
+        It warns of other datasets with the same key columns, unless `only` says that you have seen to those.
+        """
+
+        def number(reply: Document) -> int:
+            if not only and (others := reply.get("same_key_in")):
+                warnings.warn(
+                    f"The keys are erased in {self.name}, but not in these datasets with the same key columns: "
+                    f"{', '.join(others)}. Erase them wherever a job may have copied the rows, and pass only=True",
+                    stacklevel=2,
+                )
+            return int(reply["erasure"])
+
         body = {
             "keys": [self.encode_key(key) for key in _listed(keys)],
             "prefixes": [self.encode_key(prefix) for prefix in _listed(prefixes)],
         }
-        return Call(self.name, "erase", body, lambda reply: int(reply["erasure"]))
+        return Call(self.name, "erase", body, number)
 
     def erasure(self, number: int) -> Call[Document]:
         """Whether that erasure's bytes are `purged` from the disks, and otherwise what it is `waiting_for`."""

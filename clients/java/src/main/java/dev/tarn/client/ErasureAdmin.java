@@ -16,6 +16,7 @@ import dev.tarn.proto.TakeOverLedger;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.OtherLedgers;
+import dev.tarn.protocol.control.SameKeys;
 import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.records.DatasetCodec;
 import java.util.ArrayList;
@@ -55,6 +56,14 @@ public final class ErasureAdmin {
     public CompletableFuture<Long> erasePrefixes(List<?> prefixes, Session session) {
         List<Object> copy = new ArrayList<>(prefixes);
         return erase(codec -> Lists.transform(copy, codec.prefixes()::fromJava), session);
+    }
+
+    /**
+     * The other datasets whose keys or prefixes have the columns of this one's keys, or of its prefixes. An erasure doesn't reach them,
+     * and a job may have copied the rows there.
+     */
+    public CompletableFuture<List<String>> datasetsWithSameKey(boolean prefix) {
+        return admin.describe(name).thenApply(dataset -> SameKeys.others(admin.state(), dataset.getSpec(), prefix));
     }
 
     /** For callers that encode the keys and prefixes themselves. */

@@ -3,8 +3,8 @@ package dev.tarn.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
-import dev.tarn.known.KnownBug;
 import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,18 +26,20 @@ class SparkExportsIT {
     @TempDir
     Path dir;
 
+    /** A checkpoint has given up its lineage, so only the erasure itself can reach the copy. */
     @Test
-    @KnownBug(value = "S1273", failsWith = "Expecting code to raise a throwable")
-    void aJobStopsAtAnErasedKeyOfAnExportBehindACheckpoint() throws Exception {
+    void anExportBehindACheckpointLosesAnErasedKeyInEachDatasetThatTheErasureNamed() throws Exception {
         TestCluster cluster = TestCluster.sharedOneRegion();
-        for (String name : List.of("lineage-source", "lineage-copy")) {
+        for (String name : List.of("lineage-source", "lineage-copy", "lineage-apart")) {
             cluster.tarn("dataset", "create", name, "--key", "subscriber", "--partitions", "1");
         }
         Path rows = Files.writeString(dir.resolve("rows.csv"), "subscriber,text\n7,old\n8,old\n");
         cluster.tarn("push", "lineage-source", rows.toString());
         Path export = dir.resolve("rows.jsonl");
         cluster.tarn("export", "lineage-source", export.toString());
-        cluster.tarn("erase", "lineage-source", "7");
+        assertThat(cluster.run("erase", "lineage-source", "7").stderr())
+                .contains("lineage-apart", "lineage-copy", "Nothing was erased");
+        cluster.tarn("erase", "lineage-source", "7", "--also=lineage-copy");
 
         try (SparkSession spark = SparkSession.builder()
                 .master("local[2]")
@@ -46,13 +48,19 @@ class SparkExportsIT {
                 .getOrCreate()) {
             spark.sparkContext().setLogLevel("OFF");
             Dataset<Row> read = spark.read().json(export.toString()).localCheckpoint();
-            assertThatThrownBy(() -> read.write()
-                            .format("tarn")
-                            .mode("overwrite")
-                            .option("cluster", cluster.file().toString())
-                            .option("dataset", "lineage-copy")
-                            .save())
-                    .hasMessageContaining("--take-over");
+            for (String name : List.of("lineage-source", "lineage-copy", "lineage-apart")) {
+                read.write()
+                        .format("tarn")
+                        .mode("overwrite")
+                        .option("cluster", cluster.file().toString())
+                        .option("dataset", name)
+                        .save();
+                JsonNode values = cluster.tarn("get", name, "7", "8").get("values");
+                assertThat(values.get(0).isNull())
+                        .as("whether %s lacks the key", name)
+                        .isEqualTo(!name.equals("lineage-apart"));
+                assertThat(values.get(1).get("text").asText()).isEqualTo("old");
+            }
         }
     }
 
@@ -66,7 +74,7 @@ class SparkExportsIT {
         cluster.tarn("push", "query-source", rows.toString());
         Path input = Files.createDirectory(dir.resolve("input"));
         cluster.tarn("export", "query-source", input.resolve("rows.jsonl").toString());
-        cluster.tarn("erase", "query-source", "1");
+        cluster.tarn("erase", "query-source", "1", "--only");
 
         try (SparkSession spark = SparkSession.builder()
                 .master("local[2]")

@@ -173,7 +173,7 @@ class SparkWriteIT {
         writer(rows, "erased-source").save();
         String file = dir.resolve("members.jsonl").toString();
         cluster.tarn("export", "erased-source", file);
-        cluster.tarn("erase", "erased-source", "0");
+        cluster.tarn("erase", "erased-source", "0", "--only");
 
         DataFrameWriter<Row> copy = writer(spark.read().json(file), "erased-copy");
         Throwable refusal = assertThatThrownBy(copy::save)

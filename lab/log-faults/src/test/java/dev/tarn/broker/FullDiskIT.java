@@ -33,7 +33,8 @@ class FullDiskIT {
     private enum Fill {
         WHILE_DOWN,
         ONCE,
-        AGAIN_AND_AGAIN
+        AGAIN_AND_AGAIN,
+        THROUGH_AN_END
     }
 
     @TempDir
@@ -54,6 +55,12 @@ class FullDiskIT {
         assertThat(run(Fill.AGAIN_AND_AGAIN))
                 .as("a node on a disk that stays full")
                 .contains(RUNS, RESUMED);
+    }
+
+    /** Before Linux 5.11 the node can't start itself again, and ends as if it were killed. */
+    @Test
+    void aNodeThatEndsOnADiskThatStaysFullLosesNothingAndGoesOnOnceItIsStarted() throws Exception {
+        assertThat(run(Fill.THROUGH_AN_END)).contains(RUNS, RESUMED);
     }
 
     private String run(Fill fill) throws Exception {
@@ -87,8 +94,8 @@ class FullDiskIT {
             cluster.start(0);
             cluster.awaitReady(0);
             Fill fill = Fill.valueOf(args[1]);
-            if (fill == Fill.AGAIN_AND_AGAIN) {
-                keepFull(cluster);
+            if (fill == Fill.AGAIN_AND_AGAIN || fill == Fill.THROUGH_AN_END) {
+                keepFull(cluster, fill == Fill.THROUGH_AN_END);
                 return;
             }
             if (fill == Fill.WHILE_DOWN) {
@@ -111,7 +118,7 @@ class FullDiskIT {
     }
 
     /** No node can write on such a disk, so it must wait, and go on by itself once there is room. */
-    private static void keepFull(LogCluster cluster) throws Exception {
+    private static void keepFull(LogCluster cluster, boolean ends) throws Exception {
         Topic topic = Topic.stream(1);
         byte[] value = "saved before the disk was full".getBytes(UTF_8);
         try (LogAdmin admin = new KafkaLogAdmin(cluster.config);
@@ -123,6 +130,11 @@ class FullDiskIT {
                 return cluster.output(0).contains("so the node waits") || !cluster.isAlive(0);
             });
             System.out.println(FILLED);
+            if (ends) {
+                cluster.kill(0);
+                fill(cluster.dir(0));
+                cluster.start(0);
+            }
             for (int tenths = 0; tenths < 100; tenths++) {
                 fill(cluster.dir(0));
                 Thread.sleep(100);

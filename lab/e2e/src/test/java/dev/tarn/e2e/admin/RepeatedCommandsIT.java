@@ -50,7 +50,7 @@ class RepeatedCommandsIT {
             "restore d @d.backup --confirm",
             "feeds d --forget=clicks",
             "dataset grow d --partitions=2",
-            "erase d 2",
+            "erase d 2 --only",
             "dataset create e --key=id --partitions=1",
             "group create g d e",
             "group delete g",

@@ -88,7 +88,7 @@ class BackupIdsIT {
         }
         add("ids-erased", 1);
         cluster.tarn("export", "ids-erased", backup);
-        cluster.tarn("erase", "ids-erased", "closed-account");
+        cluster.tarn("erase", "ids-erased", "closed-account", "--only");
         List<String> before = logFilesWith("closed-account");
         cluster.tarn("restore", "ids-copy", backup);
 

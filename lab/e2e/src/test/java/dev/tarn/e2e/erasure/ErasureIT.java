@@ -98,7 +98,9 @@ class ErasureIT {
             });
             await().atMost(PATIENCE).until(() -> swaps.get() == 1);
 
-            String first = cluster.tarn("erase", "seen", "a,1").get("session").asText();
+            String first = cluster.tarn("erase", "seen", "a,1", "--only")
+                    .get("session")
+                    .asText();
             JsonNode erased = call("seen/erase", "{'prefixes':[['a,b']],'session':'" + first + "'}");
             assertThat(call("seen/get", "{" + keys + ",'session':" + erased.get("session") + "}")
                             .get("values"))
@@ -160,7 +162,7 @@ class ErasureIT {
         cluster.tarn("push", "twice", file(row("a", 1), row("b", 1), row("c", 1)));
         cluster.tarn("export", "twice", avro);
         for (String key : List.of("a", "b")) {
-            cluster.tarn("erase", "twice", key);
+            cluster.tarn("erase", "twice", key, "--only");
             cluster.tarn("dataset", "delete", "twice", "--confirm");
             cluster.tarn("dataset", "create", "twice", "--key=id", "--partitions=1");
             if (key.equals("b")) {
@@ -192,7 +194,7 @@ class ErasureIT {
     @Test
     void aLedgerThatHasLostItsEndGivesNoPurgedNumberAgain() throws Exception {
         cluster.tarn("dataset", "create", "shortened", "--bytes", "--partitions=1");
-        cluster.tarn("erase", "shortened", "a");
+        cluster.tarn("erase", "shortened", "a", "--only");
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             TarnClient.await(client.admin()
                     .submit(dev.tarn.proto.Command.newBuilder()
@@ -200,7 +202,9 @@ class ErasureIT {
                             .setAdvanceLedger(LedgerState.newBuilder().setPurgedThrough(50))
                             .build()));
         }
-        assertThat(cluster.tarn("erase", "shortened", "b").get("erasure").asLong())
+        assertThat(cluster.tarn("erase", "shortened", "b", "--only")
+                        .get("erasure")
+                        .asLong())
                 .isGreaterThan(50);
     }
 
@@ -328,7 +332,7 @@ class ErasureIT {
                 EmbeddedReader reader = EmbeddedReader.open(
                         client, EmbeddedOptions.of("cramped", copy).withMaxDiskBytes(24_000_000), PATIENCE)) {
             assertThat(ClusterFiles.with(copy, "tenant-7.")).isNotEmpty();
-            cluster.tarn("erase", "cramped", "tenant-7.");
+            cluster.tarn("erase", "cramped", "tenant-7.", "--only");
             await().atMost(Duration.ofMinutes(2))
                     .pollInterval(Duration.ofSeconds(1))
                     .untilAsserted(() -> {

@@ -58,7 +58,7 @@ class InheritedErasuresIT {
     void aPushErasesNothingUntilItIsServedEverywhere() throws IOException {
         load("live");
         String backup = export(load("staging"), "backup");
-        cluster.tarn("erase", "staging", "a");
+        cluster.tarn("erase", "staging", "a", "--only");
 
         assertThat(cluster.run("push", "live", backup, "--expect-rows=9").stderr())
                 .contains("9");
@@ -71,7 +71,7 @@ class InheritedErasuresIT {
         assertThat(served("live")).isEqualTo("abcd");
 
         cluster.tarn("push", "live", backup, "--hold");
-        cluster.tarn("erase", "staging", "b");
+        cluster.tarn("erase", "staging", "b", "--only");
         cluster.tarn("activate", "live");
         assertThat(served("live")).isEqualTo("cd");
         cluster.tarn("rollback", "live");
@@ -80,7 +80,7 @@ class InheritedErasuresIT {
 
     @Test
     void aNameAloneNeitherErasesNorForgets() throws IOException {
-        cluster.tarn("erase", load("reused"), "a", "b");
+        cluster.tarn("erase", load("reused"), "a", "b", "--only");
         String backup = export(load("unrelated"), "backup");
         remake("reused");
         String refusal = cluster.run("restore", "reused", backup).stderr();
@@ -99,10 +99,10 @@ class InheritedErasuresIT {
 
     @Test
     void aBatchsExportBringsItsErasures() throws IOException {
-        cluster.tarn("erase", load("batch"), "a");
+        cluster.tarn("erase", load("batch"), "a", "--only");
         String backup = export("batch", "backup", "--batch=1");
         String avro = export("batch", "avro", "--batch=1");
-        cluster.tarn("erase", "batch", "b");
+        cluster.tarn("erase", "batch", "b", "--only");
         remake("batch");
         cluster.tarn("restore", "batch", backup);
         cluster.tarn("push", create("batch-copy"), avro);
@@ -115,7 +115,7 @@ class InheritedErasuresIT {
     @Test
     void aGroupIsServedOnceEachMemberHasItsErasures() throws IOException {
         String[] restore = {"restore", "towers", export(load("left"), "backup"), export(load("right"), "backup")};
-        cluster.tarn("erase", "left", "a");
+        cluster.tarn("erase", "left", "a", "--only");
         remake("left");
         remake("right");
         cluster.tarn("group", "create", "towers", "left", "right");
@@ -132,7 +132,7 @@ class InheritedErasuresIT {
         cluster.tarn("dataset", "create", "spread", key, "--partitions=1");
         cluster.tarn("push", "placed", rows(KEYS));
         cluster.tarn("push", "spread", rows(KEYS));
-        cluster.tarn("erase", "placed", "a,1");
+        cluster.tarn("erase", "placed", "a,1", "--only");
         String backup = export("placed", "backup");
         cluster.tarn(
                 "erase",
@@ -145,7 +145,7 @@ class InheritedErasuresIT {
     @Test
     void aCanaryLacksAKeyThatWasErasedWhileItWasHeld() throws IOException {
         cluster.tarn("push", load("tried"), export(load("origin"), "backup"), "--hold");
-        cluster.tarn("erase", "origin", "a");
+        cluster.tarn("erase", "origin", "a", "--only");
         String refusal = cluster.run("activate", "tried", "--canary=east").stderr();
         assertThat(refusal).contains("has erased 1 more");
         cluster.tarn("erase", "tried", "--take-over", ledgerIn(refusal));
@@ -156,7 +156,7 @@ class InheritedErasuresIT {
     @Test
     void aCanaryThatBringsTheFirstSchemaTakesOverItsErasuresWhenItIsActivated() throws IOException {
         String avro = export(load("first-origin"), "avro");
-        cluster.tarn("erase", "first-origin", "a");
+        cluster.tarn("erase", "first-origin", "a", "--only");
         cluster.tarn("dataset", "create", "first-tried", "--key", keyColumn, "--partitions=2");
         cluster.tarn("push", "first-tried", avro, "--canary=east");
         cluster.tarn("activate", "first-tried");
@@ -166,12 +166,12 @@ class InheritedErasuresIT {
 
     @Test
     void heldJsonLinesWaitForKeysThatTheirDatasetErasedMeanwhile() throws IOException {
-        cluster.tarn("erase", load("model-lines"), "a");
+        cluster.tarn("erase", load("model-lines"), "a", "--only");
         String lines = export("model-lines", "jsonl");
         cluster.tarn("push", create("held-lines"), lines, "--hold");
         cluster.tarn("activate", "held-lines");
         cluster.tarn("push", "held-lines", lines, "--hold");
-        cluster.tarn("erase", "model-lines", "b");
+        cluster.tarn("erase", "model-lines", "b", "--only");
         cluster.tarn(
                 "erase",
                 "held-lines",
@@ -183,7 +183,7 @@ class InheritedErasuresIT {
 
     @Test
     void aGroupsCanaryWaitsForEachMembersErasures() throws IOException {
-        cluster.tarn("erase", load("users"), "a");
+        cluster.tarn("erase", load("users"), "a", "--only");
         String users = export("users", "backup");
         String items = export(load("items-staging"), "backup");
         remake("users");
@@ -193,7 +193,7 @@ class InheritedErasuresIT {
         String[] canary = {"activate", "model", "--canary=east"};
         cluster.tarn(
                 "erase", "users", "--take-over", ledgerIn(cluster.run(canary).stderr()));
-        cluster.tarn("erase", "items-staging", "b");
+        cluster.tarn("erase", "items-staging", "b", "--only");
         assertThat(cluster.run(canary).stderr()).contains("has erased 1 more");
         cluster.tarn("abort", "items");
         cluster.tarn("push", "items", items, "--hold");
@@ -204,10 +204,10 @@ class InheritedErasuresIT {
 
     @Test
     void aLedgerThatWasLeftErasesNothingThoughItsOwnExportsLackItsKeys() throws IOException {
-        cluster.tarn("erase", load("renewed"), "a");
+        cluster.tarn("erase", load("renewed"), "a", "--only");
         String backup = export("renewed", "backup");
         String avro = export("renewed", "avro");
-        cluster.tarn("erase", "renewed", "b");
+        cluster.tarn("erase", "renewed", "b", "--only");
         remake("renewed");
         cluster.tarn(
                 "erase",
@@ -229,7 +229,7 @@ class InheritedErasuresIT {
         cluster.tarn("dataset", "create", "seen-placed", key, "--place-by", keyColumn, "--partitions=1");
         cluster.tarn("push", "seen", rows(KEYS));
         String lines = export("seen", "jsonl");
-        cluster.tarn("erase", "seen", "a,1");
+        cluster.tarn("erase", "seen", "a,1", "--only");
         String joined = rows(List.of("e"));
         Files.writeString(Path.of(joined), Files.readString(Path.of(lines)), StandardOpenOption.APPEND);
         SoftAssertions.assertSoftly(each -> {
@@ -246,7 +246,7 @@ class InheritedErasuresIT {
     @Test
     void aBackupThatDoesNotNameItsDatasetStopsAtAnErasedKey() throws IOException {
         String backup = withoutId(export(load("unnamed"), "backup", "--batch=1"));
-        cluster.tarn("erase", "unnamed", "a");
+        cluster.tarn("erase", "unnamed", "a", "--only");
         String refusal = cluster.run("restore", create("unnamed-copy"), backup).stderr();
         cluster.tarn("erase", "unnamed-copy", "--take-over", ledgerIn(refusal));
         cluster.tarn("restore", "unnamed-copy", backup);
@@ -255,9 +255,9 @@ class InheritedErasuresIT {
 
     @Test
     void anotherClustersJsonLinesWaitForTheirErasures() throws IOException {
-        cluster.tarn("erase", load("far"), "a");
+        cluster.tarn("erase", load("far"), "a", "--only");
         Path lines = Path.of(export("far", "jsonl"));
-        cluster.tarn("erase", "far", "b");
+        cluster.tarn("erase", "far", "b", "--only");
         Path ledger = dir.resolve("far.ledger");
         cluster.tarn("erase", "far", "--save-ledger", ledger.toString());
         // Both files now name the dataset -1, and the target passes over the real one.
@@ -279,7 +279,7 @@ class InheritedErasuresIT {
     @Test
     void aWriteBringsThemToo() throws IOException {
         String avro = export(load("written"), "avro");
-        cluster.tarn("erase", "written", "a");
+        cluster.tarn("erase", "written", "a", "--only");
         load("written-over");
         remake("written");
         for (String name : List.of("written", "written-over")) {
@@ -293,8 +293,8 @@ class InheritedErasuresIT {
         cluster.tarn("push", create("north"), rows(KEYS.subList(0, 2)));
         cluster.tarn("push", create("south"), rows(KEYS.subList(2, 4)));
         String[] push = {"push", create("joined"), export("north", "avro"), export("south", "avro")};
-        cluster.tarn("erase", "north", "a");
-        cluster.tarn("erase", "south", "c");
+        cluster.tarn("erase", "north", "a", "--only");
+        cluster.tarn("erase", "south", "c", "--only");
         cluster.tarn(push);
         assertThat(served("joined")).isEqualTo("bd");
     }
@@ -302,7 +302,7 @@ class InheritedErasuresIT {
     @Test
     void jsonLinesStopAtAKeyThatADatasetHasErased() throws IOException {
         String before = export(load("lines"), "jsonl");
-        cluster.tarn("erase", "lines", "a");
+        cluster.tarn("erase", "lines", "a", "--only");
         cluster.tarn("push", create("lines-copy"), export("lines", "jsonl"));
         assertThat(cluster.run("write", "lines-copy", before).stderr()).contains("--take-over");
         assertThat(cluster.runWithInput(Files.readString(Path.of(before)), "write", create("lines-piped"), "-")
@@ -319,7 +319,7 @@ class InheritedErasuresIT {
 
     @Test
     void anotherClustersExportsBringTheirErasuresOrWaitForThem() throws IOException {
-        cluster.tarn("erase", load("abroad"), "a");
+        cluster.tarn("erase", load("abroad"), "a", "--only");
         String backup = asIfForeign(export("abroad", "backup", "--batch=1"));
         String avro = asIfForeign(export("abroad", "avro", "--batch=1"));
         cluster.tarn("push", load("home"), backup, "--hold");
@@ -336,7 +336,7 @@ class InheritedErasuresIT {
     @Test
     void aSavedLedgerIsNotReplacedByAShorterOneAndSettlesTheDoubt() throws IOException {
         String ledger = dir.resolve("saved.ledger").toString();
-        cluster.tarn("erase", load("saved"), "a");
+        cluster.tarn("erase", load("saved"), "a", "--only");
         cluster.tarn("erase", "saved", "--save-ledger", ledger);
         remake("saved");
         assertThat(cluster.run("erase", "saved", "--save-ledger", ledger).stderr())

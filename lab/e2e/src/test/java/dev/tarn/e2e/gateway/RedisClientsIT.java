@@ -353,7 +353,7 @@ class RedisClientsIT {
         }
         try (Jedis redis = connect(RedisProtocol.RESP2)) {
             redis.mset(name + ":1", MEMBER, name + ":2", MEMBER);
-            tarn.cluster.tarn("erase", name, "1");
+            tarn.cluster.tarn("erase", name, "1", "--only");
             await().until(() -> !redis.exists(name + ":1"));
 
             Pipeline pipeline = redis.pipelined();

@@ -171,7 +171,7 @@ class SecurityIT {
     @Test
     void aDatasetsOwnAdminErasesKeys(@TempDir Path dir) {
         cluster.tarn("--user", "owner", "dataset", "create", "ads.erased", "--bytes", "--partitions=1");
-        cluster.tarn("--user", "owner", "erase", "ads.erased", "a");
+        cluster.tarn("--user", "owner", "erase", "ads.erased", "a", "--only");
         assertThat(cluster.tarn(
                                 "--user",
                                 "owner",
@@ -182,7 +182,8 @@ class SecurityIT {
                         .get("saved")
                         .asInt())
                 .isEqualTo(1);
-        assertThat(cluster.run("--user", "writer", "erase", "ads.erased", "b").stderr())
+        assertThat(cluster.run("--user", "writer", "erase", "ads.erased", "b", "--only")
+                        .stderr())
                 .contains("admin");
     }
 
