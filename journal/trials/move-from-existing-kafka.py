@@ -37,8 +37,8 @@ with Kafka().start() as kafka, Site(id="old", net=7, kafka=kafka.table, gateways
     feed(old, 100, "--from-beginning")
     setup(add(old, "first")[0] == 200 and old.put("east", "members", "new", 7)[0] == 200, "no write")
     old.run("erase", "members", "p2")
-    before = counts(old)
-    setup(before == [11, None, 103, 99, 7], before)
+    before = [11, None, 103, 99, 7]
+    setup(until(lambda: counts(old) == before, 20), counts(old))
     backup = kafka.dir / "members.backup"
     old.run("export", "members", backup)
     if os.environ.get("KEEP"):
@@ -61,5 +61,6 @@ with Kafka().start() as kafka, Site(id="old", net=7, kafka=kafka.table, gateways
     require(until(lambda: counts(new) == before, 20), f"other rows: {counts(new)}")
     add(new, "first"), add(new, "second"), new.put("east", "members", "p2", 5)
     feed(new, 1000)
+    time.sleep(10)
     require(counts(new) == [21, None, 1103, 99, 7], f"after the move: {counts(new)}")
     print("ok")
