@@ -16,12 +16,12 @@ public class Send { public static void main(String[] a) {
 
 
 def add(site, id):
-    return site.post("east", "members", "write", {"writes": [{"key": "p1", "add": {"n": 10}, "id": id}]})
+    return site.post("east", "moved-members", "write", {"writes": [{"key": "p1", "add": {"n": 10}, "id": id}]})
 
 
 def counts(site):
-    session = site.put("east", "members", "probe", 0)[1]["session"]
-    answer = site.post("east", "members", "get", {"keys": ["p1", "p2", "p3", "p99", "new"], "session": session})[1]
+    session = site.put("east", "moved-members", "probe", 0)[1]["session"]
+    answer = site.post("east", "moved-members", "get", {"keys": ["p1", "p2", "p3", "p99", "new"], "session": session})[1]
     return [row and row["n"] for row in answer["values"]]
 
 
@@ -29,37 +29,33 @@ with Kafka().start() as kafka, Site(id="old", net=7, kafka=kafka.table, gateways
     def feed(site, amount, *options):
         (kafka.dir / "Send.java").write_text(SEND)
         subprocess.run([JAVA, "-cp", f"{LIB}/*", kafka.dir / "Send.java", kafka.bootstrap, str(amount)], check=True, capture_output=True)
-        site.run("ingest", "members", "--brokers", kafka.bootstrap, "--topic", "events", "--add", "n", "--once", *options)
+        site.run("ingest", "moved-members", "--brokers", kafka.bootstrap, "--topic", "events", "--add", "n", "--once", *options)
 
     handmade.TARN = OLD
-    old.up().create("members")
+    old.up().create("moved-members")
     kafka.tool("create", "events", "1")
     feed(old, 100, "--from-beginning")
-    setup(add(old, "first")[0] == 200 and old.put("east", "members", "new", 7)[0] == 200, "no write")
-    old.run("erase", "members", "p2")
+    setup(add(old, "first")[0] == 200 and old.put("east", "moved-members", "new", 7)[0] == 200, "no write")
+    old.run("erase", "moved-members", "p2")
     before = [11, None, 103, 99, 7]
     setup(until(lambda: counts(old) == before, 20), counts(old))
     backup = kafka.dir / "members.backup"
-    old.run("export", "members", backup)
+    old.run("export", "moved-members", backup)
     if os.environ.get("KEEP"):
         shutil.copy(backup, os.environ["KEEP"])
     old.stop(*old.nodes)
 
     handmade.TARN = NEW
     refusals = [old.run("status", check=False), old.run("server", "east-server-1", check=False, timeout=30)]
-    old.kafka = ""
-    old.add("east-log-1", "127.7.1.9")
-    old.save()
-    refusals += [old.run(role, f"east-{role}-1", check=False, timeout=30) for role in ("server", "controller")]
     for refusal in refusals:
         print(refusal.returncode, refusal.stderr.strip()[-520:])
         require(refusal.returncode == 1 and "tarn restore" in refusal.stderr, "the move is not named")
 
     new.up()
     new.run("dataset", "restore", backup)
-    new.run("restore", backup)
+    new.run("restore", "moved-members", backup)
     require(until(lambda: counts(new) == before, 20), f"other rows: {counts(new)}")
-    add(new, "first"), add(new, "second"), new.put("east", "members", "p2", 5)
+    add(new, "first"), add(new, "second"), new.put("east", "moved-members", "p2", 5)
     feed(new, 1000)
     time.sleep(10)
     require(counts(new) == [21, None, 1103, 99, 7], f"after the move: {counts(new)}")

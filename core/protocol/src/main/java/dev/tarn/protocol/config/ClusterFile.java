@@ -25,11 +25,11 @@ import java.util.Objects;
 /** Reads and writes the TOML file that lists a cluster's nodes. */
 public final class ClusterFile {
     /** For a cluster whose log was the user's own Kafka, which releases up to 0.5.0 allowed. */
-    public static final String HAD_KAFKA =
+    private static final String HAD_KAFKA =
             "this cluster keeps its log in an existing Kafka, which can lose saved writes, and only"
                     + " releases up to 0.5.0 run it. Nothing was changed. Move to a new cluster with log nodes, under another id and in other folders."
                     + " Stop the writers, and run `tarn export NAME NAME.backup` of 0.5.0 for each dataset. On the new cluster, run"
-                    + " `tarn dataset restore NAME.backup` and `tarn restore NAME.backup`. See docs/operating/upgrades.md";
+                    + " `tarn dataset restore NAME.backup` and `tarn restore NAME NAME.backup`. See docs/operating/upgrades.md";
 
     private static final int FORMAT = 1;
     private static final int LAST_PORT = 65_535;

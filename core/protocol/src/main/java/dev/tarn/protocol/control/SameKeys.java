@@ -21,7 +21,8 @@ public final class SameKeys {
                 .map(Dataset::getSpec)
                 .filter(other -> !other.getName().equals(spec.getName()))
                 .filter(other -> columns(other, false).equals(named)
-                        || (other.getPlacingColumns() > 0 && columns(other, true).equals(named)))
+                        || (other.getPlacingColumns() > 0
+                                && columns(other, true).equals(named)))
                 .map(DatasetSpec::getName)
                 .sorted()
                 .toList();

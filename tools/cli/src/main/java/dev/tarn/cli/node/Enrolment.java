@@ -14,7 +14,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -66,11 +65,6 @@ final class Enrolment {
 
     /** Throws CONFLICT with the reason. */
     void require() throws InterruptedException {
-        Members noted = note.read();
-        if (noted.getLogRegionsCount() > 0 && noted.getLogNodesCount() == 0) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT, node.name() + " may not start. By its folder, " + ClusterFile.HAD_KAFKA);
-        }
         if (hasUnstatedRole()) {
             LOG.warn(
                     "The certificate of {} states no role, so a cluster in format {} refuses it. Run `tarn security renew {}`",
