@@ -218,7 +218,7 @@ def test_the_best_keys_come_with_their_fields(client: tarn.Client, create: Creat
 def test_settings_change_by_the_revision(client: tarn.Client, create: Create) -> None:
     name = create(id="long", n="long")
     rows = client.records(name)
-    rows.configure(keep=3, rewind=timedelta(0))
+    rows.configure(keep=3, retire_after=timedelta(days=1))
     for n in range(4):
         run("push", name, "-", rows=json.dumps({"id": 1, "n": n}))
     assert len(rows.versions()["versions"]) == 3

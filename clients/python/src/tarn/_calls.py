@@ -303,15 +303,13 @@ class Calls(Generic[V]):
         self,
         *,
         keep: int | None = None,
-        rewind: timedelta | None = None,
-        no_rewind: bool = False,
         checkpoint: timedelta | None = None,
         retire_after: timedelta | None = None,
         home: str | None = None,
     ) -> Call[None]:
         """Changes the given settings, as `tarn dataset set` does."""
-        ages = {"rewind_ms": _ms(rewind), "checkpoint_ms": _ms(checkpoint), "retire_after_ms": _ms(retire_after)}
-        body = {"keep": to_json(keep), "no_rewind": no_rewind, "home": home, **ages}
+        ages = {"checkpoint_ms": _ms(checkpoint), "retire_after_ms": _ms(retire_after)}
+        body = {"keep": to_json(keep), "home": home, **ages}
         return Call(self.name, "settings", body, lambda reply: None)
 
     def drop(self) -> Call[None]:

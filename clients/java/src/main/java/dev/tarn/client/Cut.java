@@ -37,12 +37,6 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
     /** Enough for each region to lead one. */
     private static final int PARTITIONS_ASKED_THE_TIME = 3;
 
-    private static final long PROMPT_MS = 500;
-    /** A controller looks this far around a push's time for additions that could count twice. */
-    private static final long DOUBT_MS = 1_000;
-
-    private static final int TRIES_FOR_A_PROMPT_TIME = 3;
-
     public Cut {
         offsets = List.copyOf(offsets);
     }
@@ -130,29 +124,6 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
             });
         }
         return first;
-    }
-
-    /** The log's time when this was called, or a little before, however long the log takes to answer. */
-    public static CompletableFuture<Instant> logTimeAtCall(TarnClient client, Dataset dataset) {
-        return logTimeAt(client.loop.nowMs(), client, dataset, TRIES_FOR_A_PROMPT_TIME);
-    }
-
-    /** A heartbeat may be stamped long before it is saved, as in a failover, so a slow one errs by all its wait. */
-    private static CompletableFuture<Instant> logTimeAt(long calledMs, TarnClient client, Dataset dataset, int tries) {
-        long askedMs = client.loop.nowMs();
-        return logTime(client, dataset).thenCompose(time -> {
-            long answeredMs = client.loop.nowMs();
-            if (tries == 1 && answeredMs - askedMs > DOUBT_MS && dataset.getStreamed()) {
-                throw new TarnException(
-                        ErrorCode.UNAVAILABLE,
-                        "The log is too slow to tell its time, so an age could count additions twice. Try again, or give --as-of a time");
-            }
-            Instant atLeast = time.minusMillis(answeredMs - calledMs);
-            return answeredMs - askedMs <= PROMPT_MS || tries == 1
-                    ? CompletableFuture.completedFuture(atLeast)
-                    : logTimeAt(calledMs, client, dataset, tries - 1)
-                            .thenApply(other -> other.isAfter(atLeast) ? other : atLeast);
-        });
     }
 
     /** A heartbeat changes nothing, so its outcome needn't be known. */

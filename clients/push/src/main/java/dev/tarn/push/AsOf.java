@@ -9,12 +9,14 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.AsOfRefusals;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -22,25 +24,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 
 /** The moment up to which a push's data reflects the world. Streamed writes from then on win over it. */
 public final class AsOf {
-    /** The dataset's rewind applies. A dataset that takes streamed writes and has no rewind refuses the push. */
+    /** No moment. It is refused for a patch, and in a dataset that has streamed writes or patches. */
     public static final AsOf DEFAULT = fixed(BeginPush.newBuilder());
 
-    /** The stream's end when the push begins. It hides all earlier streamed writes, so the data must have every one of them. */
-    public static final AsOf NOW = fixed(BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()));
+    /** The stream's end when the push begins. The controllers take it only from a restore. */
+    private static final AsOf NOW = fixed(BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()));
+
+    private static final Pattern MOVING = Pattern.compile("(?i)now|0|(\\d{1,9}(ms|[smhdw])){1,6}");
 
     private final BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request;
 
-    private final boolean isAge;
-
     private AsOf(BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
-        this(false, request);
-    }
-
-    private AsOf(boolean isAge, BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
-        this.isAge = isAge;
         this.request = request;
     }
 
@@ -196,25 +194,6 @@ public final class AsOf {
                         exported.toBuilder().clearUnservedColumns().clearEnds());
     }
 
-    /** The moment that this stood for when that push began, for one that begins again. The dataset is as it was then. */
-    public AsOf asBegun(Dataset begun, Push push) {
-        return new AsOf((client, dataset) -> request(client, dataset).thenApply(begin -> {
-            BeginPush.Builder then = at(Instant.ofEpochMilli(push.getAsOfMs()));
-            if (begin.hasNow()) {
-                then.setTaken(true).setLossesAccepted(begun.getLossesAccepted()).addAllCut(push.getCutList());
-            }
-            return begin.getTaken() ? begin : then.build();
-        }));
-    }
-
-    /** That long before the push begins, by the log's clock and not this machine's. */
-    public static AsOf age(Duration age) {
-        return new AsOf(
-                true,
-                (client, dataset) -> Cut.logTimeAtCall(client, dataset)
-                        .thenApply(now -> at(now.minus(age)).build()));
-    }
-
     /** Right only if the job's input has every write from before the cut, which a lake that lags doesn't. It needs no clock. */
     public static AsOf cut(Cut cut) {
         return new AsOf((client, dataset) -> {
@@ -232,28 +211,33 @@ public final class AsOf {
         });
     }
 
-    /** Whether a delay of the push makes the moment later, though its data stays as old. */
-    @Internal
-    public boolean movesWithThePush() {
-        return isAge || equals(NOW) || equals(DEFAULT);
+    /** The same moment, with those confirmations that the controllers need as the push begins. The seal takes all others. */
+    public AsOf confirming(Confirmed confirmed) {
+        List<String> states = confirmed.states(Check.CLOSE_ADDITIONS).sorted().toList();
+        return new AsOf((client, dataset) -> request(client, dataset)
+                .thenApply(
+                        begin -> begin.toBuilder().addAllCloseAdditions(states).build()));
     }
 
-    /** Reads {@code now}, the text of a cut, or an ISO-8601 time with its offset. */
+    /** Reads the text of a cut, or an ISO-8601 time with its offset. */
     public static AsOf parse(String given) {
+        return parse(given, "NAME");
+    }
+
+    /** As {@link #parse(String)}, with the dataset's name for a refusal's advice. */
+    @Internal
+    public static AsOf parse(String given, String dataset) {
         String text = given.strip();
         if (Cut.isText(text)) {
             return cut(Cut.parse(text));
         }
+        if (MOVING.matcher(text).matches()) {
+            throw AsOfRefusals.moving(text, dataset);
+        }
         try {
-            return text.equalsIgnoreCase("now")
-                    ? NOW
-                    : time(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
+            return time(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
         } catch (DateTimeParseException | ArithmeticException e) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    "'" + text + "' is neither now nor a time with its zone, such as 2030-01-31T02:00:00Z, nor the"
-                            + " text of `tarn cut`",
-                    e);
+            throw AsOfRefusals.unreadable(text, dataset);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Compares the log's clock with this machine's. */
 final class LogClock {
-    static final ClockReading SAME = new ClockReading(0, 0);
+    private static final ClockReading SAME = new ClockReading(0, 0);
 
     /** A cut by time allows for clocks that are this far apart. */
     private static final long TOLERANCE_MS = 1_000;
@@ -19,7 +19,7 @@ final class LogClock {
     private LogClock() {}
 
     /** How far the log's clock is ahead. It asks twice, since the first question also waits for a connection. */
-    static CompletableFuture<ClockReading> ahead(TarnClient client, Dataset dataset) {
+    private static CompletableFuture<ClockReading> ahead(TarnClient client, Dataset dataset) {
         return read(client, dataset)
                 .thenCompose(first ->
                         read(client, dataset).thenApply(second -> first.errorMs() < second.errorMs() ? first : second));

@@ -93,7 +93,6 @@ public final class PushJob {
 
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
-    private volatile Manifest inputTime = Manifest.getDefaultInstance();
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
 
@@ -121,7 +120,7 @@ public final class PushJob {
     }
 
     /**
-     * Takes the push's cut. Call it before reading the inputs.
+     * Begins a push, and has the controllers turn its as-of into a cut.
      *
      * @param expectedBytes the input's size, so that a push that can't fit is refused at once; 0 if unknown
      */
@@ -307,10 +306,6 @@ public final class PushJob {
         keysWithoutRows = keys;
     }
 
-    void dateInput(long logMs) {
-        inputTime = Manifest.newBuilder().setInputMs(logMs).build();
-    }
-
     /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
     public void expectRows(long rows) {
         expected = ExpectedRows.exactly(rows);
@@ -367,7 +362,6 @@ public final class PushJob {
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
         Manifest manifest = TaskResult.manifest(target, results).toBuilder()
                 .setDoubtfulKeys(doubtfulKeys)
-                .mergeFrom(inputTime)
                 .build();
         PushColumns checked = columns;
         Confirmed confirmed = confirmed(results, options);

@@ -128,7 +128,6 @@ record PushWrite(WriteOptions options) implements V1Write {
                 AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             ExportedInputs.check(rows, entries, push, options.toSeal().confirmed());
-            StaleInputs.check(rows, entries, push, options);
             if (options.compress()) {
                 await(push.job.compress(sample(entries)));
             }

@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -18,8 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A push on the driver. Begin one before the job reads its inputs, and pass its {@link #id} to the write as the option
- * {@code push}: then exactly the writes streamed since the beginning win over the batch, whatever any clock says.
+ * A push on the driver, for a job that needs its id or its version. Pass its {@link #id} to the write as the option {@code push}.
  */
 public final class TarnPush implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TarnPush.class);
@@ -29,10 +29,6 @@ public final class TarnPush implements AutoCloseable {
     final ClusterConfig cluster;
     final String region;
     final TarnClient client;
-    final AsOf asOf;
-    /** Whether the job has begun it by itself, as it does before it reads anything. */
-    boolean precedesInput;
-
     final PushJob job;
     private @Nullable PushResult result;
     private boolean ended;
@@ -40,7 +36,6 @@ public final class TarnPush implements AutoCloseable {
     TarnPush(Target target, AsOf asOf, PushOptions options) {
         this.cluster = target.cluster();
         this.region = target.region();
-        this.asOf = asOf;
         this.client = TarnClient.connect(cluster, this.region);
         try {
             this.job = await(PushJob.begin(client, target.dataset(), asOf, 0, options));
@@ -50,23 +45,29 @@ public final class TarnPush implements AutoCloseable {
         }
     }
 
-    /** Takes the cut at the stream's present end, so the job's input must have every earlier write. Only the driver needs the cluster file. */
-    public static TarnPush begin(String clusterFile, String region, String dataset) {
-        return begin(clusterFile, null, region, dataset);
+    /** Only the driver needs the cluster file. */
+    public static TarnPush begin(String clusterFile, String region, String dataset, AsOf asOf) {
+        return begin(clusterFile, null, region, dataset, asOf, PushOptions.DEFAULT);
     }
 
-    /** As a user of a secure cluster, whose files the executors must have at the same paths as the driver. */
-    public static TarnPush begin(String clusterFile, @Nullable String user, String region, String dataset) {
-        return begin(clusterFile, user, region, dataset, PushOptions.DEFAULT);
-    }
-
-    /** The same for a patch, or a push with a label. */
+    /**
+     * Begins a patch, a push with a label, or a push into a secure cluster.
+     *
+     * @param user whose files the executors must have at the same paths as the driver
+     */
     public static TarnPush begin(
-            String clusterFile, @Nullable String user, String region, String dataset, PushOptions options) {
-        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), AsOf.NOW, options);
-        push.precedesInput = true;
+            String clusterFile, @Nullable String user, String region, String dataset, AsOf asOf, PushOptions options) {
+        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), asOf, options);
         UNCLAIMED.put(push.id(), push);
         return push;
+    }
+
+    /** What {@code tarn cut} prints, for the option {@code asOf} or {@link AsOf#parse}. Take it before the job reads its input. */
+    public static String cut(String clusterFile, @Nullable String user, String region, String dataset) {
+        try (TarnClient client =
+                TarnClient.connect(Target.of(clusterFile, user, region, dataset).cluster(), region)) {
+            return await(Cut.take(client, dataset)).text();
+        }
     }
 
     static TarnPush claim(String id) {

@@ -51,12 +51,14 @@ record WriteOptions(CaseInsensitiveStringMap given) {
 
         return new TarnPush(
                 Target.of(given),
-                asOf(),
+                asOf().confirming(toSeal().confirmed()),
                 new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", ""), run()));
     }
 
-    AsOf asOf() {
-        return given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
+    private AsOf asOf() {
+        return given.containsKey("asOf")
+                ? AsOf.parse(given.get("asOf"), Target.require(given, "dataset"))
+                : AsOf.DEFAULT;
     }
 
     /** Empty for none. */

@@ -5,13 +5,18 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.push.AsOf;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -19,10 +24,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -193,6 +198,7 @@ class SparkWriteIT {
                 .save();
         writer(spark.range(1).selectExpr("id", "'new' text"), "patched-by-spark")
                 .option("patch", true)
+                .option("asOf", cluster.cut("patched-by-spark"))
                 .save();
         assertThat(export("patched-by-spark"))
                 .containsExactlyInAnyOrder("{\"id\":0,\"text\":\"new\"}", "{\"id\":1,\"text\":\"old\"}");
@@ -203,6 +209,7 @@ class SparkWriteIT {
         for (int key = 0; key < 2; key++) {
             writer(spark.sql("SELECT " + key + "L id, cast(null as string) text, true gone"), "patched-by-spark")
                     .option("patch", true)
+                    .option("asOf", cluster.cut("patched-by-spark"))
                     .option("deleteIf", "gone")
                     .option("run", "hour 9")
                     .save();
@@ -280,7 +287,9 @@ class SparkWriteIT {
     void writesStreamedAfterTheCutWin() throws IOException {
         create("cut");
         cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "cut", "-");
-        try (TarnPush push = TarnPush.begin(cluster.file().toString(), "east", "cut")) {
+        String file = cluster.file().toString();
+        AsOf cut = AsOf.parse(TarnPush.cut(file, null, "east", "cut"));
+        try (TarnPush push = TarnPush.begin(file, "east", "cut", cut)) {
             cluster.runWithInput("{\"id\":1,\"n\":-2}", "write", "cut", "-");
             spark.range(2)
                     .withColumn("n", col("id"))
@@ -471,38 +480,36 @@ class SparkWriteIT {
         Path trust = Files.writeString(dir.resolve("trust.csv"), "id,trust\n1,5\n");
         cluster.tarn("write", "guarded", trust.toString(), "--merge");
 
-        assertThatThrownBy(() -> writer(night, "guarded").option("asOf", "now").save())
+        assertThatThrownBy(() -> writer(night, "guarded")
+                        .option("asOf", cluster.cut("guarded"))
+                        .save())
                 .hasMessageContaining("lacks column 'trust'");
     }
 
     @Test
-    void aPushAsOfNowStopsAtWritesFromAfterTheOnlyFilesThatItRead() throws IOException {
+    void aJobHidesAWriteOnlyAsOfALaterTimeOrCut() throws IOException {
         create("stale");
-        Path file = Files.writeString(dir.resolve("stale.json"), "{\"id\":1,\"n\":1}\n{\"id\":2,\"n\":1}");
-        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(600)));
-        Dataset<Row> old = spark.read().json(file.toString());
+        Dataset<Row> old = spark.range(1, 2).selectExpr("id", "1L as n");
         writer(old, "stale").save();
-        Path put = Files.writeString(dir.resolve("put.csv"), "id,n\n1,5\n");
-        cluster.tarn("write", "stale", put.toString());
+        assertThatThrownBy(writer(old, "stale").option("patch", true)::save).hasMessageContaining("option asOf");
+        String close;
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            client.records("stale").write(List.of(RecordWrite.add(1, Map.of("n", 4))));
+            close = Instant.now().minusMillis(500).toString();
+        }
 
-        assertThatThrownBy(writer(old, "stale").option("asOf", "now")::save).hasMessageContaining("hide 1 saved write");
-        assertThatThrownBy(writer(old, "stale").option("asOf", "now").option("patch", true)::save)
-                .hasMessageContaining("hide 1 saved write");
-        writer(old.where("id = 2"), "stale")
-                .option("asOf", "now")
-                .option("patch", true)
+        assertThatThrownBy(writer(old, "stale").option("asOf", "now")::save)
+                .hasMessageContainingAll("moves with the push", "tarn cut stale");
+        String refusal =
+                catchThrowable(writer(old, "stale").option("asOf", close)::save).getMessage();
+        writer(old, "stale")
+                .option("asOf", close)
+                .option("confirm", Advice.in(refusal))
                 .save();
-        assertThat(export("stale")).contains("{\"id\":1,\"n\":5}");
+        assertThat(export("stale")).containsExactly("{\"id\":1,\"n\":5}");
 
-        // Any other source may be of any age.
-        Dataset<Row> undated = old.join(spark.range(3), "id");
-        assertThatThrownBy(writer(undated, "stale").option("asOf", "now")::save)
-                .hasMessageContainingAll("hide 1 saved write", "confirm=hidden-writes");
-        writer(undated, "stale")
-                .option("asOf", "now")
-                .option("confirm", "hidden-writes")
-                .save();
-        assertThat(export("stale")).contains("{\"id\":1,\"n\":1}");
+        writer(old, "stale").option("asOf", cluster.cut("stale")).save();
+        assertThat(export("stale")).containsExactly("{\"id\":1,\"n\":1}");
     }
 
     @Test
@@ -520,6 +527,7 @@ class SparkWriteIT {
                         cluster.file().toString(),
                         "east",
                         "example",
+                        "2024-01-31T00:00:00Z",
                         edges.toString()));
         java.environment().put("CLASSPATH", System.getProperty("java.class.path"));
 

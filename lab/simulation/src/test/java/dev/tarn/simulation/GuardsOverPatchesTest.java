@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
@@ -24,13 +23,13 @@ class GuardsOverPatchesTest {
     @Test
     void aPushIsComparedWithTheKeysThatPatchesHaveBrought() {
         Quiet.play(quiet -> {
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 200);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 200);
             for (int from = 200; from < 2_000; from += 200) {
                 commit(quiet, patch(quiet), from, from + 200);
             }
-            assertThatThrownBy(() -> commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 120))
+            assertThatThrownBy(() -> commit(quiet, quiet.begin(quiet.cut()), 0, 120))
                     .hasMessageContaining("key-count");
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 2_000);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 2_000);
             assertThat(States.currentVersion(quiet.dataset()).getPatchesList()).isEmpty();
         });
     }
@@ -38,11 +37,11 @@ class GuardsOverPatchesTest {
     @Test
     void patchesThatOnlyReplaceRowsHoldUpNoPush() {
         Quiet.play(quiet -> {
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 200);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 200);
             for (int hour = 0; hour < 5; hour++) {
                 commit(quiet, patch(quiet), 0, 150);
             }
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 100);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 100);
             assertThat(quiet.read(120, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
         });
     }
@@ -50,7 +49,7 @@ class GuardsOverPatchesTest {
     @Test
     void norDoKeysThatOnePatchAddsAndTheNextDeletes() {
         Quiet.play(quiet -> {
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 200);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 200);
             for (int from = 200; from < 1_000; from += 200) {
                 commit(quiet, patch(quiet), from, from + 200);
                 PushJob deletes = patch(quiet);
@@ -59,9 +58,9 @@ class GuardsOverPatchesTest {
                 quiet.await(deletes.commit(List.of(quiet.await(task.finish()))));
             }
 
-            assertThatThrownBy(() -> commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 20))
+            assertThatThrownBy(() -> commit(quiet, quiet.begin(quiet.cut()), 0, 20))
                     .hasMessageContaining("key-count");
-            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 210);
+            commit(quiet, quiet.begin(quiet.cut()), 0, 210);
         });
     }
 
@@ -106,7 +105,7 @@ class GuardsOverPatchesTest {
 
     private static PushJob patch(Quiet quiet) {
         return quiet.await(
-                PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.DEFAULT, 0, PushOptions.DEFAULT.asPatch()));
+                PushJob.begin(quiet.client.tarn(), Rows.DATASET, quiet.cut(), 0, PushOptions.DEFAULT.asPatch()));
     }
 
     private static void commit(Quiet quiet, PushJob job, int from, int to, PushJob.Option... options) {

@@ -37,8 +37,8 @@ class PatchDeletesTest {
     void laterPushesRememberIt() {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT));
-            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT));
+            pushAnotherKey(quiet, quiet.begin(quiet.cut()));
+            pushAnotherKey(quiet, quiet.begin(quiet.cut()));
         });
     }
 
@@ -46,7 +46,7 @@ class PatchDeletesTest {
     void aPushThatWasHeldMeanwhileRemembersIt() {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             PushJob patch = beginPatch(quiet);
-            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT), PushJob.Option.HOLD);
+            pushAnotherKey(quiet, quiet.begin(quiet.cut()), PushJob.Option.HOLD);
             delete(quiet, patch);
             activate(quiet);
         });
@@ -56,7 +56,7 @@ class PatchDeletesTest {
     void aHeldPushForgetsItIfThePatchIsRolledBack() {
         assertOlderPutReads(OLDER, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT), PushJob.Option.HOLD);
+            pushAnotherKey(quiet, quiet.begin(quiet.cut()), PushJob.Option.HOLD);
             quiet.await(quiet.admin().rollBack(Rows.DATASET));
             activate(quiet);
         });
@@ -75,7 +75,7 @@ class PatchDeletesTest {
     void aPushedBackupWithASecondLayerRemembersIt() {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            PushJob backup = quiet.begin(AsOf.DEFAULT);
+            PushJob backup = quiet.begin(quiet.cut());
             quiet.await(quiet.await(backup.beginDeltas()).seal(List.of(), PushJob.Option.UNCHECKED));
             pushAnotherKey(quiet, backup);
         });
@@ -86,7 +86,7 @@ class PatchDeletesTest {
     void soDoesOneThatHasAnEarlierDeleteOfTheKey(boolean pushedOver) {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushBackupWithDelete(quiet, quiet.begin(AsOf.DEFAULT), OLDER - 1);
+            pushBackupWithDelete(quiet, quiet.begin(quiet.cut()), OLDER - 1);
             if (pushedOver) {
                 pushAnotherKey(quiet, quiet.begin(quiet.cut()));
             }
@@ -97,7 +97,7 @@ class PatchDeletesTest {
     void itsDeletesAreWrittenBackWithIt() {
         assertOlderPutReads(Quiet.ABSENT, quiet -> {
             delete(quiet, beginPatch(quiet));
-            pushBackupWithDelete(quiet, quiet.begin(AsOf.DEFAULT), OLDER - 1);
+            pushBackupWithDelete(quiet, quiet.begin(quiet.cut()), OLDER - 1);
             WriteBackTest.assertOutlastsLosses(quiet, PushKind.DELTAS);
         });
     }
@@ -114,13 +114,13 @@ class PatchDeletesTest {
     @Test
     void noCheckpointBringsItBackOnceAPushedBackupHadTheKey() {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole").setTtlMs(2_000).setCheckpointMs(10_000), quiet -> {
-            quiet.push(AsOf.DEFAULT, 1);
+            quiet.push(quiet.cut(), 1);
             delete(quiet, beginPatch(quiet));
             ByteString row = ByteString.copyFrom(
                     DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(OLDER)));
             pushBackup(
                     quiet,
-                    quiet.begin(AsOf.DEFAULT),
+                    quiet.begin(quiet.cut()),
                     Delta.newBuilder()
                             .setHidesBase(true)
                             .setOrder(OLDER)
@@ -137,7 +137,7 @@ class PatchDeletesTest {
 
     private static void assertOlderPutReads(long expected, Consumer<Quiet> steps) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
-            quiet.push(AsOf.DEFAULT, 1);
+            quiet.push(quiet.cut(), 1);
             steps.accept(quiet);
             Session session = new Session();
             quiet.tryPut(KEY, OLDER, session).requireSaved();
@@ -147,7 +147,7 @@ class PatchDeletesTest {
 
     private static PushJob beginPatch(Quiet quiet) {
         return quiet.await(
-                PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.DEFAULT, 0, PushOptions.DEFAULT.asPatch()));
+                PushJob.begin(quiet.client.tarn(), Rows.DATASET, quiet.cut(), 0, PushOptions.DEFAULT.asPatch()));
     }
 
     private static void delete(Quiet quiet, PushJob patch) {

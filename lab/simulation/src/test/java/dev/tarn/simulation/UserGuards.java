@@ -66,7 +66,7 @@ final class UserGuards {
 
     void tryOne() {
         if (!everServed.isEmpty()) {
-            world.pick(List.<Runnable>of(this::repeatRun, this::pushUnconfirmed))
+            world.pick(List.<Runnable>of(this::repeatRun, this::pushUnconfirmed, this::pushUndated))
                     .run();
         }
     }
@@ -76,6 +76,14 @@ final class UserGuards {
         String run = world.pick(List.copyOf(everServed));
         var begun = FreshCut.begin(client.tarn(), dataset.name, labelled().withRun(run));
         expect("rerun", begun, served.contains(run), "has been pushed already").ifPresent(this::abort);
+    }
+
+    /** A patch must name its moment, and so must a push over patches. */
+    private void pushUndated() {
+        boolean patch = dataset.current().pushes().size() < 2 || world.oneIn(2);
+        var begun = PushJob.begin(
+                client.tarn(), dataset.name, AsOf.DEFAULT, 0, patch ? labelled().asPatch() : labelled());
+        var _ = expect("undated " + (patch ? "patch" : "push"), begun, true, "how recent its data is");
     }
 
     private void pushUnconfirmed() {

@@ -238,7 +238,14 @@ final class MakeFixture {
             tarn("activate", "towers");
         }
         String patch = datasets.file("patch.jsonl", Stream.of("{'id':0,'n':3,'gone':false}", "{'id':1,'gone':true}"));
-        tarn("push", "left", patch, "--patch", "--delete-if=gone");
+        tarn(
+                "push",
+                "left",
+                patch,
+                "--patch",
+                "--delete-if=gone",
+                "--as-of",
+                tarn("cut", "left").get("cut").asText());
         tarn("write", "right", datasets.file("m1.jsonl", Stream.of("{'id':0,'n':10}")), "--label=m1");
         tarn("write", "right", datasets.file("m2.jsonl", Stream.of("{'id':1,'n':20}")), "--label=m2");
         tarn("erase", "right", "2");

@@ -167,7 +167,9 @@ class RollingUpgradeIT {
                 "push",
                 "patched",
                 Files.writeString(row, "{\"id\":1,\"n\":2}\n").toString(),
-                "--patch");
+                "--patch",
+                "--as-of",
+                cluster.tarn("cut", "patched").get("cut").asText());
 
         assertThat(cluster.tarn(old, "get", "patched", "1").at("/values/0/n").asInt())
                 .isEqualTo(2);

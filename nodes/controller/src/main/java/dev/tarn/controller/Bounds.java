@@ -4,6 +4,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.AsOfRefusals;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.control.Partitions;
@@ -29,6 +30,10 @@ final class Bounds {
                 "The command's size in bytes",
                 command.getSerializedSize(),
                 large ? COMMAND_BYTES : SMALL_COMMAND_BYTES);
+        if (command.getCreateDataset().getSpec().hasRewindMs()
+                || command.getSetSettings().hasRewindMs()) {
+            throw AsOfRefusals.rewind(command.getDataset());
+        }
         if (command.hasCreateDataset() && !state.containsDatasets(command.getDataset())) {
             checkDataset(state, command.getCreateDataset().getSpec());
             checkSchema(state, command.getCreateDataset().getSchemaBytes().size());

@@ -13,6 +13,7 @@ import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.AsOfRefusals;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -82,6 +83,9 @@ final class Cuts {
             // These take the cut of what they belong to.
             return CompletableFuture.completedFuture(begin);
         }
+        if (begin.hasNow() && !begin.getOfRestore()) {
+            throw AsOfRefusals.moving("now", dataset.getSpec().getName());
+        }
         if (resolving.size() >= AT_ONCE || resolving.count(dataset.getId()) >= AT_ONCE_FOR_A_DATASET) {
             return CompletableFuture.failedFuture(
                     new TarnException(ErrorCode.OVERLOADED, "Too many pushes are beginning at once"));
@@ -139,16 +143,13 @@ final class Cuts {
         if (begin.getTaken()) {
             return CompletableFuture.completedFuture(taken(survey, begin, nowMs));
         }
-        if (begin.hasNow() || (!begin.hasTimeMs() && !survey.dataset.getSpec().hasRewindMs())) {
+        if (!begin.hasTimeMs()) {
             // It is dated once its last offset is known, so that no write below it is newer than its time.
             return survey.ends
                     .prove(survey.ends.unproven(_ -> survey.dataset.getStreamed()), begin)
                     .thenApplyAsync(_ -> with(begin, survey.ends.offsets(), survey.logTimeAt(loop.nowMs())), loop);
         }
-        long timeMs = begin.hasTimeMs()
-                ? begin.getTimeMs()
-                : Math.max(0, nowMs - survey.dataset.getSpec().getRewindMs());
-        return byTime(survey, begin, timeMs, nowMs);
+        return byTime(survey, begin, begin.getTimeMs(), nowMs);
     }
 
     /** A repeat just after the cut is known only by its first copy. Where that is in doubt, all is kept. */
@@ -284,14 +285,11 @@ final class Cuts {
             // It holds exactly what lies below its cut, wherever that is.
             return find(survey, begin, timeMs, -SLACK_MS);
         }
-        // A rewind counts from a reading of the log's time, which has an error of its own.
-        long earlyMs = begin.hasTimeMs()
-                ? reports.stream()
-                        .filter(ClockReport::hasBehindMs)
-                        .mapToLong(report -> behindMs(report, timeMs))
-                        .min()
-                        .orElse(SLACK_MS)
-                : SLACK_MS;
+        long earlyMs = reports.stream()
+                .filter(ClockReport::hasBehindMs)
+                .mapToLong(report -> behindMs(report, timeMs))
+                .min()
+                .orElse(SLACK_MS);
         DoubtfulSpan doubtful = new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin);
         if (survey.dataset.getSpec().getKeyColumnsCount() == 0) {
             // Opaque values take no additions, so only what lies below the current version's cut is read.

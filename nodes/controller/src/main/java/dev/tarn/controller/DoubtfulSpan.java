@@ -8,6 +8,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the records around a push's as-of time, and cuts before the first that may be later. It refuses the push if that
- * could hide one of them or count one twice. For one cut, on the loop.
+ * could hide one of them or count one twice, unless the user has confirmed exactly those additions. For one cut, on the loop.
  */
 final class DoubtfulSpan {
     private static final int PARTITIONS_AT_ONCE = 32;
@@ -37,14 +38,17 @@ final class DoubtfulSpan {
     /** The push has what was saved by then, whatever its event times, so those settle nothing. */
     private final boolean exported;
 
+    private final List<String> confirmed;
     private final List<Long> cut = new ArrayList<>();
     private int nextPartition;
+    private long closeAdditions;
 
     /**
      * @param earlyMs how far the log's stamps may be behind
      */
     DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs, BeginPush begin) {
         exported = begin.hasExported();
+        confirmed = begin.getCloseAdditionsList();
         this.earlyMs = earlyMs;
         loop = world.loop();
         log = world.log();
@@ -68,7 +72,21 @@ final class DoubtfulSpan {
                     return null;
                 }));
         CompletableFuture.allOf(readers).thenRun(() -> verdict.complete(null));
-        return verdict.thenApply(_ -> List.copyOf(cut));
+        return verdict.thenRun(this::requireConfirmed).thenApply(_ -> List.copyOf(cut));
+    }
+
+    /** The state covers this time and this many additions, so it is of no use on another night. */
+    private void requireConfirmed() {
+        String state = Check.tag(dataset.getId(), timeMs, closeAdditions);
+        if (closeAdditions > 0 && !confirmed.contains(state)) {
+            throw refusal("and "
+                    + (closeAdditions == 1 ? "1 addition or append was" : closeAdditions + " additions or appends were")
+                    + " saved within a second of that" + (exported ? "" : ", without an event time")
+                    + ". No clock can tell whether the data has such a write, so it could count twice or not at all."
+                    + " Nothing was pushed. To accept that for those writes alone, and go by when the log saved them, add "
+                    + Check.CLOSE_ADDITIONS.flagOrSparkOption(state)
+                    + (exported ? "" : ". Writes with event times never stop a push"));
+        }
     }
 
     private CompletableFuture<Void> checkRest(List<Long> from, List<Long> to) {
@@ -127,10 +145,7 @@ final class DoubtfulSpan {
                                 + ". Run the job again on newer data, since a later --as-of would hide the writes that this input lacks. Only a rollback brings older data back");
             }
         } else if ((record.hasAdd() || record.hasAppend()) && (exported || !record.hasEventMs())) {
-            throw refusal("and an addition or append was saved at " + Instant.ofEpochMilli(logged.appendTimeMs())
-                    + ". No clock can tell whether the push has it already, so it could count twice. Run `tarn cut`,"
-                    + " have the job read exactly the writes before it, and give its text to --as-of"
-                    + (exported ? "" : "; or give each such write its event time"));
+            closeAdditions++;
         }
     }
 

@@ -15,6 +15,7 @@ import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -37,7 +38,7 @@ class CutsTest {
         cluster.wallErrorMs = 5 * HOUR_MS;
         cluster.run(FakeCluster.command()
                 .setCreateDataset(CreateDataset.newBuilder()
-                        .setSpec(DatasetSpec.newBuilder().setPartitions(3).setRewindMs(15_000))));
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(3))));
         cluster.run(FakeCluster.command().setOpenStream(Nothing.getDefaultInstance()));
     }
 
@@ -53,8 +54,9 @@ class CutsTest {
         return States.push(cluster.dataset(), lastPush).orElseThrow();
     }
 
+    /** Only a restore may ask for it. */
     private static BeginPush.Builder now() {
-        return BeginPush.newBuilder().setNow(Nothing.getDefaultInstance());
+        return BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()).setOfRestore(true);
     }
 
     private static BeginPush.Builder at(long timeMs) {
@@ -62,10 +64,24 @@ class CutsTest {
     }
 
     @Test
-    void nowAndTheRewindGoByTheLogsClock() {
+    void noSenderGetsNowOrARewind() {
+        write();
+        assertThatThrownBy(() -> begin(now().setOfRestore(false))).hasMessageContainingAll("'now'", "tarn cut");
+        assertThatThrownBy(() -> cluster.run(FakeCluster.command()
+                        .setSetSettings(SetSettings.newBuilder().setRewindMs(1))))
+                .hasMessageContaining("can't have a rewind");
+        CreateDataset.Builder create =
+                CreateDataset.newBuilder().setSpec(DatasetSpec.newBuilder().setRewindMs(0));
+        assertThatThrownBy(() ->
+                        cluster.run(FakeCluster.command().setDataset("other").setCreateDataset(create)))
+                .hasMessageContaining("can't have a rewind");
+        assertThat(cluster.dataset().getPushesList()).isEmpty();
+    }
+
+    @Test
+    void nowGoesByTheLogsClock() {
         write();
         long second = write();
-        assertThat(begin(BeginPush.newBuilder()).getCut(0)).isEqualTo(second);
         long beforeMs = cluster.wallMs();
         Push push = begin(now());
         assertThat(push.getCut(0)).isGreaterThan(second);

@@ -4,6 +4,7 @@ import static dev.tarn.controller.FakeCluster.DATASET_ID;
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
@@ -85,7 +86,11 @@ class DoubtfulCutsTest {
         cluster.connections.get("central-c1").setDelayMs(() -> 300);
         CompletableFuture<Reply> begun = cluster.send(
                 "central-c1",
-                command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(NOTHING)));
+                command()
+                        .setBeginPush(BeginPush.newBuilder()
+                                .setPushId(1)
+                                .setNow(NOTHING)
+                                .setOfRestore(true)));
         cluster.loop.runFor(1_000);
         long sentMs = cluster.wallMs();
         long offset = cluster.join(cluster.admin.append(STREAM, 0, DELETE.toByteArray()));
@@ -142,18 +147,41 @@ class DoubtfulCutsTest {
             cluster.loop.runFor(5_000);
             for (long awayMs : new long[] {-900, 200, 900}) {
                 assertThatThrownBy(() -> begin(at(savedMs + awayMs)))
-                        .hasMessageContainingAll("twice", "tarn cut", "event time");
+                        .hasMessageContainingAll("twice", "--confirm=close-additions@", "event time");
             }
             assertThat(begin(at(savedMs - 1_100)).getCut(0)).isLessThanOrEqualTo(offset);
             assertThat(begin(at(savedMs + 1_100)).getCut(0)).isGreaterThan(offset);
         }
     }
 
+    /** H1507. */
     @Test
-    void soDoesOneWithAnEventTimeIfThePushIsAnExport() {
+    void aConfirmationCoversOnlyTheAdditionsThatItsRefusalCounted() {
+        clocksWereBehindByAtMost(50, 0);
+        long first = write(ADD);
+        long timeMs = cluster.wallMs() + 200;
+        String one = stateOfRefusal(at(timeMs));
+        cluster.loop.runFor(timeMs + 200 - cluster.wallMs());
+        long after = write(ADD);
+        cluster.loop.runFor(3_000);
+        write(ADD);
+
+        String two = stateOfRefusal(at(timeMs).addCloseAdditions(one));
+        assertThat(stateOfRefusal(at(timeMs + 1).addCloseAdditions(two))).isNotEqualTo(two);
+        assertThat(begin(at(timeMs).addCloseAdditions(two)).getCut(0))
+                .as("a cut after the first addition, and before the others")
+                .isBetween(first + 1, after);
+    }
+
+    private String stateOfRefusal(BeginPush.Builder begin) {
+        return catchThrowable(() -> begin(begin)).getMessage().replaceFirst("(?s).*close-additions@(\\w+).*", "$1");
+    }
+
+    @Test
+    void aMergeWithAnEventTimeRefusesOnlyThePushOfAnExport() {
         write(ADD.toBuilder().setEventMs(1).build());
         assertThatThrownBy(() -> begin(at(cluster.wallMs()).setExported(Exported.getDefaultInstance())))
-                .hasMessageContainingAll("twice", "tarn cut");
+                .hasMessageContainingAll("twice", "--confirm=close-additions@");
     }
 
     @Test
@@ -171,8 +199,9 @@ class DoubtfulCutsTest {
                 .build());
     }
 
+    /** The limit W664: no clock can tell whether a put within the clocks' error came before the time, so it stays on top. */
     @Test
-    void aPutFromJustBeforeTheTimeLiesBelowTheCut() {
+    void aPutFromJustBeforeTheTimeLiesBelowTheCutUnlessItIsWithinTheClocksError() {
         clocksWereBehindByAtMost(50, 0);
         long offset = write(PUT);
         long savedMs = cluster.wallMs();

@@ -214,7 +214,7 @@ class ReleasesTest {
     void aDatasetThatKeepsOnePushCanStillUndoItsPatch() {
         create(DatasetSpec.newBuilder().setKeep(1));
         push(101, 102);
-        run(command().setBeginPush(BeginPush.newBuilder().setPushId(103).setPatch(true)));
+        run(command().setBeginPush(cluster.atCut().setPushId(103).setPatch(true)));
         load(103, false);
         cluster.loop.runFor(150_000);
         assertThat(kept()).containsExactly("2=102", "3=102");

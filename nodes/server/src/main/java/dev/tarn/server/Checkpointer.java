@@ -164,7 +164,7 @@ final class Checkpointer {
         boolean early = dueByAge(errands.state(), dataset).isEmpty();
         long trailingMs =
                 Math.max(0, logMs - Math.min(intervalMs(dataset) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
-                        - Math.max(spec.getRewindMs(), spec.getTtlMs());
+                        - spec.getTtlMs();
         long latestMs =
                 Longs.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset), Checkpoints.latestMs(dataset));
         Version current = States.currentVersion(dataset);

@@ -39,7 +39,6 @@ public final class DatasetRows {
         summary.put("partitions", Partitions.read(dataset))
                 .put("growing_to", dataset.hasGrowth() ? Integer.valueOf(Partitions.placed(dataset)) : null)
                 .put("replicas", States.replicas(spec))
-                .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("keep", spec.getKeep() == 0 ? 2 : spec.getKeep())
                 .put("checkpoint_ms", spec.getCheckpointMs() == 0 ? null : Long.valueOf(spec.getCheckpointMs()))
                 .put("purge_within_ms", spec.getPurgeMs() == 0 ? null : Long.valueOf(spec.getPurgeMs()))

@@ -22,13 +22,9 @@ public final class DurationConverter implements ITypeConverter<Duration> {
             "d", ChronoUnit.DAYS,
             "w", ChronoUnit.WEEKS);
 
-    public static boolean accepts(String text) {
-        return WHOLE.matcher(text).matches();
-    }
-
     @Override
     public Duration convert(String text) {
-        if (!accepts(text)) {
+        if (!WHOLE.matcher(text).matches()) {
             throw new TypeConversionException("'" + text + "' is not a length of time such as 90s, 15m, 6h or 1d12h");
         }
         return TERM.matcher(text).results().map(DurationConverter::length).reduce(Duration.ZERO, Duration::plus);

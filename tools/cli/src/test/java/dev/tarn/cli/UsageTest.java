@@ -32,7 +32,7 @@ class UsageTest {
             dataset create d --json                          | either --key COL[,COL] or --bytes
             dataset --json create d --key id --bytes         | either --key COL[,COL] or --bytes
             dataset create d --key id --partitions 0 --json  | --partitions must be from 1
-            dataset create d --key id --rewind soon --json   | is not a length of time
+            dataset create d --key id --ttl soon --json      | is not a length of time
             get d --json                                     | KEY
             rollback d --region west --json                  | acts in all regions
             server --json                                    | NODE

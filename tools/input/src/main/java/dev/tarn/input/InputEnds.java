@@ -1,5 +1,7 @@
 package dev.tarn.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.input.Folders.Found;
 import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Dataset;
@@ -18,8 +20,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Notices a copy that stopped early by comparing it with the served push. Many jobs write no marker or no last line break, but a job
- * that did so last time does it again.
+ * Notices a copy that stopped early. Numbered parts need a marker. Their number and their last line breaks are compared with the served
+ * push's, since jobs differ in those, but each does as it did last time.
  */
 public final class InputEnds {
     /** A smaller file is written in one piece, and is more likely to have been edited by hand. */
@@ -50,7 +52,6 @@ public final class InputEnds {
                 .orElse(Push.getDefaultInstance())
                 .getManifest();
         return Manifest.newBuilder()
-                .setInputWasMarked(served.getInputWasMarked())
                 .setInputEndedLines(served.getInputEndedLines())
                 .setInputParts(served.getInputParts())
                 .setInputPartBytes(served.getInputPartBytes())
@@ -60,15 +61,8 @@ public final class InputEnds {
 
     /** Returns what this push's manifest should say of its input. The version is the served one, for refusals to name. */
     public Manifest requireLike(Manifest served, long version, Confirmed confirmed) {
-        List<Path> folders = files.stream()
-                .filter(file -> Shards.isNumbered(file.path()))
-                .map(file -> file.path().toAbsolutePath().getParent())
-                .distinct()
-                .toList();
-        Optional<Path> unmarked =
-                folders.stream().filter(folder -> !isMarked(folder)).findFirst();
-        if (served.getInputWasMarked() && !confirmed.has(Check.NO_MARKER)) {
-            refuse(unmarked, " has no " + JobMarkers.SUCCESS, Check.NO_MARKER.flag());
+        if (!confirmed.has(Check.NO_MARKER)) {
+            requireMarked();
         }
         List<Csv> tables = S3Files.lookAtEach(files, Found::path, InputEnds::csv).stream()
                 .flatMap(Optional::stream)
@@ -81,9 +75,28 @@ public final class InputEnds {
             refuse(open, " ends within a line", Check.OPEN_LINE.flag(version));
         }
         return requireAsManyParts(served, version, confirmed)
-                .setInputWasMarked(!folders.isEmpty() && unmarked.isEmpty())
                 .setInputEndedLines(!tables.isEmpty() && tables.stream().allMatch(Csv::endsItsLine))
                 .build();
+    }
+
+    /** Nothing else shows that parts which don't name their total are all there. A file that is named alone is no series. */
+    private void requireMarked() {
+        files.stream()
+                .filter(file -> file.inFolder() || files.size() > 1)
+                .map(Found::path)
+                .filter(part -> Shards.isOpenEnded(part) && !JobMarkers.isListed(part))
+                .map(part -> requireNonNull(part.toAbsolutePath().getParent()))
+                .distinct()
+                .filter(folder -> !isMarked(folder))
+                .findFirst()
+                .ifPresent(folder -> {
+                    throw new TarnException(
+                            ErrorCode.INVALID,
+                            folder + " has numbered parts and no " + JobMarkers.SUCCESS + ", so its last parts may be"
+                                    + " missing. Nothing was pushed. Copy the job's whole folder, or give --expect-rows"
+                                    + " the job's own count. If the job writes no marker and has ended, add "
+                                    + Check.NO_MARKER.flag());
+                });
     }
 
     /** A lost last part leaves no hole, and the marker stays. But most jobs write the same number of parts each time. */
@@ -120,6 +133,7 @@ public final class InputEnds {
     private static boolean isMarked(Path folder) {
         Path above = folder.getParent();
         return Files.exists(folder.resolve(JobMarkers.SUCCESS))
+                || Files.exists(folder.resolve(Manifests.PARQUET_SUMMARY))
                 || (Shards.isPartition(folder) && above != null && isMarked(above));
     }
 

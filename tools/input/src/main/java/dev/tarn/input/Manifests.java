@@ -16,7 +16,7 @@ import java.util.Collection;
 /** Holds a folder's files against what its job has said of them. Both kinds of summary cover subfolders too. */
 final class Manifests {
     /** The footers of all parts, from Dask, Arrow or Hadoop. */
-    private static final String PARQUET_SUMMARY = "_metadata";
+    static final String PARQUET_SUMMARY = "_metadata";
 
     private Manifests() {}
 

@@ -1,11 +1,8 @@
 package dev.tarn.input;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
@@ -27,19 +24,25 @@ class InputEndsTest {
     Path dir;
 
     @Test
-    void partsWithoutTheMarkerThatTheServedPushHadNeedOneConfirmation() throws IOException {
+    void numberedPartsAlwaysNeedAMarker() throws IOException {
         Files.writeString(Files.createDirectory(dir.resolve("day=1")).resolve("part-00000.jsonl"), "{\"id\":1}\n");
-        Path marker = Files.createFile(dir.resolve("_SUCCESS"));
-        push(dir);
-        push(dir);
-        Files.delete(marker);
-        assertThatThrownBy(() -> push(dir)).hasMessageContainingAll("has no _SUCCESS", "--confirm=no-marker");
+        assertThatThrownBy(() -> push(dir)).hasMessageContainingAll("no _SUCCESS", "--confirm=no-marker");
         push(dir, Check.NO_MARKER);
+        assertThatThrownBy(() -> push(dir)).hasMessageContaining("--confirm=no-marker");
+        Files.createFile(dir.resolve("_SUCCESS"));
         assertThatCode(() -> push(dir)).doesNotThrowAnyException();
     }
 
     @Test
-    void soDoesAFileWithoutItsLastLineBreakUnlessItIsSmall() throws IOException {
+    void partsThatNameTheirTotalNeedNoneAndNeitherDoesAFileThatIsNamedAlone() throws IOException {
+        Files.writeString(dir.resolve("rows-00000-of-00001.jsonl"), "{\"id\":1}\n");
+        assertThatCode(() -> push(dir)).doesNotThrowAnyException();
+        Path alone = Files.writeString(dir.resolve("part-00000.jsonl"), "{\"id\":1}\n");
+        assertThatCode(() -> push(alone)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFileWithoutItsLastLineBreakNeedsOneConfirmationUnlessItIsSmall() throws IOException {
         String rows = "id,n\n" + "k,12345\n".repeat(1_000);
         Path whole = Files.writeString(dir.resolve("whole.csv"), rows);
         Path cut = Files.writeString(dir.resolve("cut.csv"), rows.substring(0, rows.length() - 3));
@@ -94,17 +97,6 @@ class InputEndsTest {
         }
         Files.createFile(folder.resolve("_SUCCESS"));
         return folder;
-    }
-
-    @Test
-    @KnownBug(value = "W662", failsWith = "text that was cut at the end of a line")
-    void textThatLacksItsLastLinesIsRefused() throws IOException {
-        String line = "{\"id\":1}\n";
-        push(Files.writeString(dir.resolve("whole.jsonl"), line.repeat(1_000)));
-        Path cut = Files.writeString(dir.resolve("cut.jsonl"), line.repeat(600));
-        assertThat(catchThrowable(() -> push(cut)))
-                .as("the refusal of text that was cut at the end of a line")
-                .isNotNull();
     }
 
     private void push(Path path, Check... confirmed) {

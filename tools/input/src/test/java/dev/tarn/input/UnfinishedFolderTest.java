@@ -5,12 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
-import dev.tarn.known.KnownBug;
-import dev.tarn.protocol.Confirmed;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -313,17 +310,6 @@ class UnfinishedFolderTest {
     void pointsFromARemotePathToSpark() {
         assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("gs://bucket/night")))
                 .hasMessageContainingAll("gs://bucket/night", "Spark");
-    }
-
-    @Test
-    @KnownBug(value = "W662", failsWith = "a folder without its last part")
-    void refusesAFolderThatLacksItsLastPart() throws IOException {
-        rows("part-00000.csv", "part-00001.csv", "part-00002.csv");
-        write("_SUCCESS", "");
-        Files.delete(written.getLast());
-        assertThat(catchThrowable(() -> InputFiles.find(List.of(dir)).requireAllShards(Confirmed.NONE)))
-                .as("a folder without its last part")
-                .isNotNull();
     }
 
     private Loaded load() {

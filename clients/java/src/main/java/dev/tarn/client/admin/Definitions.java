@@ -113,7 +113,8 @@ public record Definitions(
     }
 
     public CompletableFuture<Dataset> restore(Definition saved, Consumer<Dataset> check) {
-        CompletableFuture<Dataset> defined = current().thenCompose(state -> findOrCreate(saved.getSpec(), null, check));
+        DatasetSpec spec = saved.getSpec().toBuilder().clearRewindMs().build();
+        CompletableFuture<Dataset> defined = current().thenCompose(state -> findOrCreate(spec, null, check));
         for (int i = 0; i < saved.getSchemasCount(); i++) {
             String schema = saved.getSchemas(i);
             boolean shown = !saved.getUnshownSchemasList().contains(i + 1);

@@ -14,9 +14,6 @@ public final class DatasetSettings {
         if (given.hasKeep()) {
             spec.setKeep(given.getKeep());
         }
-        if (given.hasRewindMs()) {
-            spec.setRewindMs(given.getRewindMs());
-        }
         if (given.hasCheckpointMs()) {
             spec.setCheckpointMs(given.getCheckpointMs());
         }
@@ -29,7 +26,7 @@ public final class DatasetSettings {
         if (given.hasHomeRegion()) {
             spec.setHomeRegion(given.getHomeRegion());
         }
-        return given.getNoRewind() ? spec.clearRewindMs() : spec;
+        return spec;
     }
 
     static void set(ClusterState.Builder state, Dataset.Builder dataset, SetSettings given) {

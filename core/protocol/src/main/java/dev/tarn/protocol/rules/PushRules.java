@@ -10,6 +10,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.AsOfRefusals;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -24,6 +25,7 @@ import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The fold's rules for a push: WRITING, then SEALED, then ACTIVATED; or ABORTED from either of the first two. */
 public final class PushRules {
@@ -62,6 +64,12 @@ public final class PushRules {
                     "The cut was taken before a loss of the dataset's log was accepted, or by a client"
                             + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
         }
+        boolean undated = begin.getAsOfCase() == BeginPush.AsOfCase.ASOF_NOT_SET;
+        if (undated && !begin.getOfRestore() && (begin.getPatch() || hasPatches(dataset))) {
+            String name = dataset.getSpec().getName();
+            throw AsOfRefusals.undated(
+                    begin.getPatch() ? "A patch lies over other data" : "Dataset " + name + " has patches", name);
+        }
         if (begin.getPatch()) {
             Patches.checkBegin(state, dataset, begin.getLabel());
         }
@@ -78,11 +86,16 @@ public final class PushRules {
         Version before = begin.hasCheckpointOf() && States.inFormat(state, 4)
                 ? States.version(dataset, begin.getCheckpointOf()).orElseThrow(PushRules::checkpointOutdated)
                 : Patches.floor(dataset, States.newestVersion(dataset), begin.getPatch());
+        // Logs of formats 1 to 3 hold commands, and those of their pushes may rest on a rewind.
+        boolean rewinds = dataset.getSpec().hasRewindMs() && !States.inFormat(state, 4);
+        if (begin.getPatch()) {
+            requireAfterUndated(dataset, before, begin);
+        }
         long asOfMs = restores
                 ? Math.max(
                         begin.getExported().getAsOfMs(),
                         Patches.floor(dataset, before, true).getAsOfMs())
-                : asOfMs(dataset, before, begin);
+                : undated && !rewinds ? undatedMs(dataset, before) : asOfMs(dataset, before, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
@@ -115,6 +128,9 @@ public final class PushRules {
             dataset.setTakesIds(true);
         }
         if (States.upgraded(state)) {
+            if (!begin.hasCheckpointOf() && (undated ? rewinds : begin.hasTimeMs() && !begin.getTaken())) {
+                push.setEventsFromMs(begin.getResolvedAsOfMs());
+            }
             describeStream(push, dataset, before, begin, cut);
         }
         if (begin.getRowCutsCount() > 0) {
@@ -124,7 +140,7 @@ public final class PushRules {
             Discards.begin(dataset, push, before, begin, cut);
         }
         if (exported) {
-            // The rewind and the as-of time say nothing of which events an export holds.
+            // The as-of time says nothing of which events an export holds.
             push.clearEventsFromMs();
             if (begin.getExported().hasEventsFromMs()) {
                 push.setEventsFromMs(begin.getExported().getEventsFromMs());
@@ -141,10 +157,7 @@ public final class PushRules {
         }
         if (States.inFormat(state, 5)) {
             push.setSchemasOver(PushSchemas.newestShown(dataset)).setByUnmeasuredClock(begin.getByUnmeasuredClock());
-            if (begin.getAsOfCase() == BeginPush.AsOfCase.ASOF_NOT_SET
-                    && !dataset.getSpec().hasRewindMs()
-                    && !exported
-                    && PushKind.of(push) == PushKind.FULL) {
+            if (undated && !exported && PushKind.of(push) == PushKind.FULL) {
                 push.setBegunMs(begin.getResolvedAsOfMs());
             }
             Restores.noteOrigin(dataset, push, begin);
@@ -180,10 +193,6 @@ public final class PushRules {
             if (source.hasEventsFromMs()) {
                 push.setEventsFromMs(source.getEventsFromMs());
             }
-        } else if (begin.hasTimeMs()
-                ? !begin.getTaken()
-                : !begin.hasNow() && dataset.getSpec().hasRewindMs()) {
-            push.setEventsFromMs(begin.getResolvedAsOfMs());
         }
         if (dataset.getTakesIds()) {
             // The controller may not have known of the ids yet.
@@ -232,6 +241,44 @@ public final class PushRules {
         }
     }
 
+    private static boolean hasPatches(Dataset.Builder dataset) {
+        return States.currentVersion(dataset).getPatchesCount() > 0
+                || dataset.getPushesList().stream().anyMatch(push -> push.getPatch() && States.running(push));
+    }
+
+    /** The data's age is unknown, so the push keeps the time of the version that it replaces. */
+    private static long undatedMs(Dataset.Builder dataset, Version current) {
+        if (dataset.getStreamed() || Restores.holdsStreamedWrites(dataset)) {
+            String name = dataset.getSpec().getName();
+            throw AsOfRefusals.undated(
+                    "Dataset " + name + (dataset.getStreamed() ? " takes" : " was restored with") + " streamed writes",
+                    name);
+        }
+        // The cut was read before this record, and so before any write: it can't hide one.
+        return Patches.floor(dataset, current, true).getAsOfMs();
+    }
+
+    /** A full push that gave no time may have data from up to its start. A cut is compared without a clock. */
+    private static void requireAfterUndated(Dataset.Builder dataset, Version current, BeginPush patch) {
+        Stream.concat(
+                        States.pushBeneath(dataset, current.getPushId()).stream(),
+                        dataset.getPushesList().stream().filter(States::running))
+                .filter(full -> full.getBegunMs() > 0)
+                .filter(full -> patch.getTaken()
+                        ? !Patches.reaches(patch.getCutList(), full.getCutList())
+                        : patch.getResolvedAsOfMs() < full.getBegunMs())
+                .findFirst()
+                .ifPresent(full -> {
+                    throw Rejections.conflict(
+                            "The patch is older than a full push that gave no time, and so counts as of"
+                                    + " its start at " + Instant.ofEpochMilli(full.getBegunMs())
+                                    + ". Nothing was pushed. Run the"
+                                    + " patch's job again on newer data, or first repeat that push with --as-of its data's time."
+                                    + " To lay these rows over it on purpose, give --as-of "
+                                    + Instant.ofEpochMilli(full.getBegunMs()));
+                });
+    }
+
     private static long asOfMs(Dataset.Builder dataset, Version current, BeginPush begin) {
         if (begin.hasNow()) {
             // Controllers' clocks differ, and "now" is never older than a version, or a push that began earlier.
@@ -242,26 +289,6 @@ public final class PushRules {
                             Math.max(
                                     begin.getResolvedAsOfMs(),
                                     Patches.floor(dataset, current, true).getAsOfMs()),
-                            Math::max);
-        }
-        if (!begin.hasTimeMs() && !dataset.getSpec().hasRewindMs()) {
-            if (dataset.getStreamed() || Restores.holdsStreamedWrites(dataset)) {
-                throw Rejections.invalid("Dataset " + dataset.getSpec().getName()
-                        + (dataset.getStreamed() ? " takes" : " was restored with") + " streamed writes, so the push"
-                        + " must say how recent its data is. Give --as-of the time up to which the data is complete,"
-                        + " such as 2030-01-31T00:00:00Z, or its age, such as 3h; in Spark, the option asOf. Later"
-                        + " streamed writes then win over it. A `tarn cut` is right only if the job's input has"
-                        + " every write from before the cut. `now` hides all earlier streamed writes");
-            }
-            // The cut was read before this record, and so before any write: it can't hide one. Such a push is
-            // newer than every patch that has begun, and such a patch newer than every push.
-            return dataset.getPushesList().stream()
-                    .filter(push -> States.running(push) && (push.getPatch() || begin.getPatch()))
-                    .mapToLong(Push::getAsOfMs)
-                    .reduce(
-                            Math.max(
-                                    Patches.floor(dataset, current, true).getAsOfMs(),
-                                    begin.getPatch() ? begin.getResolvedAsOfMs() : 0),
                             Math::max);
         }
         if (begin.getResolvedAsOfMs() < current.getAsOfMs()) {

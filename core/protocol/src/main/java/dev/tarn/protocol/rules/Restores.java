@@ -90,7 +90,8 @@ public final class Restores {
             long own = begin.getRowCuts(partition);
             if (own < dataset.getTrim(inStream) || own > cut.get(inStream)) {
                 throw Rejections.conflict(
-                        "The stream no longer has all writes since the export. Make a new one, or give --as-of now");
+                        "The stream no longer has all writes since the export. Make a new one. Or, to replace all those writes, give --as-of \"$(tarn cut "
+                                + dataset.getSpec().getName() + ")\"");
             }
             from.set(inStream, Math.min(from.get(inStream), own));
         }

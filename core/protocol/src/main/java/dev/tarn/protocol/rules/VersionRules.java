@@ -189,7 +189,7 @@ public final class VersionRules {
         }
     }
 
-    /** A push as of a cut or of now got its time from a clock that may have been wrong, so its cut decides. */
+    /** A restore, or a push as of a cut, got its time from a clock that may have been wrong, so its cut decides. */
     private static boolean isNewerByCut(Push push, Version version) {
         return push.getOverStream()
                 && !push.hasEventsFromMs()

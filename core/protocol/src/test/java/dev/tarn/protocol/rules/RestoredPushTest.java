@@ -27,6 +27,17 @@ class RestoredPushTest {
                         .setBeforeMs(490));
     }
 
+    @Test
+    void aRewindThatADatasetHasStoredDatesNoPush() {
+        tarn.edit("a", dataset -> dataset.getSpecBuilder().setRewindMs(1_000));
+        tarn.serve("a", tarn.hold("a", "first", 700, BeginPush.Builder::clearAsOf));
+        assertThat(tarn.dataset("a").getPushes(0).hasEventsFromMs()).isFalse();
+
+        tarn.edit("a", dataset -> dataset.setStreamed(true));
+        assertThatThrownBy(() -> tarn.begin("a", 800, BeginPush.Builder::clearAsOf))
+                .hasMessageContaining("--as-of");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aPushOverRestoredWritesMustSayHowRecentItIs(boolean ofLastRelease) {

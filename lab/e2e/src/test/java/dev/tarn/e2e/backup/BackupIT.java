@@ -410,7 +410,7 @@ class BackupIT {
     void aRestoredVersionKeepsItsEventTimesAndRefusesAnOlderPush() throws IOException {
         Instant midnight = Instant.now().minus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);
         String night = file("night.jsonl", "{'id':'k','a':1}");
-        create("dated", schema(ID, A), "--rewind", "1h");
+        create("dated", schema(ID, A));
         cluster.tarn("push", "dated", night, "--as-of", midnight.toString());
         write("dated", RecordWrite.put("k", Map.of("a", 2)));
         cluster.tarn("dataset", "save", path("datasets.txt"), "dated");
@@ -582,8 +582,8 @@ class BackupIT {
     }
 
     @Test
-    void aCompressedBackupTakesNoRewind() throws IOException {
-        create("packed", schema(ID, A), "--rewind", "6h");
+    void aCompressedBackupBringsItsOwnTime() throws IOException {
+        create("packed", schema(ID, A));
         cluster.tarn(
                 "push",
                 "packed",

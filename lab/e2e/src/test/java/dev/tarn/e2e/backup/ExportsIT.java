@@ -50,7 +50,7 @@ class ExportsIT {
                                 "--as-of",
                                 cluster.tarn("cut", name).get("cut").asText())
                         .stderr())
-                .contains("would hide 1 saved write");
+                .contains("The input dates from " + time);
         cluster.tarn("push", name, batch, "--as-of", time);
         assertThat(client.records(name).get("a").value().get("n")).isEqualTo(2L);
     }

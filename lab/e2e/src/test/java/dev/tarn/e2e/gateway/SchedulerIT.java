@@ -57,16 +57,11 @@ class SchedulerIT {
 
     @Test
     void versionsAreListedAndChosenOverHttp() throws IOException {
-        cluster.tarn("dataset", "create", "chosen", "--key", "id", "--partitions", "1", "--rewind", "1s");
+        cluster.tarn("dataset", "create", "chosen", "--key", "id", "--partitions", "1");
         JsonNode settings = cluster.tarn("dataset", "set", "chosen", "--keep", "3", "--home", "east");
         assertThat(settings.get("home").asText()).isEqualTo("east");
         assertThat(cluster.run("dataset", "set", "chosen", "--home", "mars").stderr())
                 .contains("mars doesn't");
-        assertThat(settings.get("rewind_ms").asInt()).isEqualTo(1000);
-        assertThat(cluster.tarn("dataset", "set", "chosen", "--no-rewind")
-                        .get("rewind_ms")
-                        .isNull())
-                .isTrue();
         push("chosen", 1);
         push("chosen", 2);
         String third = push("chosen", 3, "--hold").get("push").asText();

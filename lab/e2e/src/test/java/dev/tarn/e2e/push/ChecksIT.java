@@ -3,18 +3,12 @@ package dev.tarn.e2e.push;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
-import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,77 +67,9 @@ class ChecksIT {
         assertThat(Exports.rows(cluster, name)).hasSize(10);
     }
 
-    /** S610. */
-    @Test
-    void aPushAsOfNowStopsAtWritesThatItsInputCantHave() throws IOException {
-        String name = create("as-of-now");
-        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1}\n{'id':2,'n':1}"));
-        String stale = aged(file("stale.jsonl", "{'id':1,'n':2}\n{'id':2,'n':2}"));
-        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':3}"));
-        cluster.tarn("write", name, file("delete.jsonl", "{'id':2}"), "--delete");
-
-        assertRefused(cluster.run("push", name, stale, "--as-of=now"), "would hide 2 saved writes");
-        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':3}");
-
-        assertHides(cluster.run("push", name, file("fresh.jsonl", "{'id':1,'n':3}"), "--as-of=now"), "2 saved writes");
-        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':4}"));
-        assertHides(cluster.run("push", name, stale, "--as-of=now", "--confirm=hidden-writes"), "1 saved write,");
-        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2}", "{'id':2,'n':2}");
-    }
-
-    @Test
-    void soDoesAPushWhoseAgeOrRewindIsLessThanItsInputsAge() throws IOException {
-        cluster.tarn("dataset", "create", "late", "--key=id", "--partitions=1", "--rewind=1s");
-        cluster.tarn("push", "late", file("first.jsonl", "{'id':1,'n':1}"), "--as-of=2d");
-        String stale = aged(file("stale.jsonl", "{'id':1,'n':2}"));
-        cluster.tarn("write", "late", file("put.jsonl", "{'id':1,'n':3}"));
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
-
-        assertRefused(cluster.run("push", "late", stale, "--as-of=0s"), "would hide 1 saved write");
-        assertRefused(cluster.run("push", "late", stale), "would hide 1 saved write");
-        cluster.tarn("push", "late", stale, "--as-of=1d");
-        assertThat(Exports.rows(cluster, "late")).containsExactly("{'id':1,'n':3}");
-        cluster.tarn("push", "late", file("fresh.jsonl", "{'id':1,'n':4}"));
-        assertThat(Exports.rows(cluster, "late")).containsExactly("{'id':1,'n':4}");
-    }
-
-    @Test
-    void standardInputIsAsOldAsItsFileOrElseTheCommand() throws IOException, InterruptedException {
-        String name = create("piped");
-        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1}"));
-        File stale = new File(aged(file("stale.jsonl", "{'id':1,'n':2}")));
-        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':3}"));
-
-        Process redirected = cluster.command("push", name, "-", "--as-of=now")
-                .redirectInput(stale)
-                .start();
-        assertThat(redirected.getErrorStream()).asString(StandardCharsets.UTF_8).contains("would hide 1 saved write");
-        assertThat(redirected.waitFor()).isOne();
-        assertHides(cluster.runWithInput("{\"id\":1,\"n\":4}", "push", name, "-", "--as-of=now"), "1 saved write");
-    }
-
-    @Test
-    void aPatchAsOfNowStopsOnlyAtWritesOfItsOwnKeys() throws IOException {
-        String name = create("patch-as-of-now");
-        cluster.tarn("push", name, aged(file("first.jsonl", "{'id':1,'n':1}\n{'id':2,'n':1}")));
-        String cut = cluster.tarn("cut", name).get("cut").asText();
-        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':3}"));
-
-        String same = aged(file("same.jsonl", "{'id':1,'n':2}"));
-        assertRefused(cluster.run("push", name, same, "--patch", "--as-of=now"), "would hide 1 saved write");
-        cluster.tarn("push", name, same, "--patch", "--as-of", cut);
-        cluster.tarn("push", name, aged(file("other.jsonl", "{'id':2,'n':2}")), "--patch", "--as-of=now");
-        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':3}", "{'id':2,'n':2}");
-    }
-
     private static void assertRefused(CommandResult result, String words) {
         assertThat(result.exitCode()).as("%s", result).isOne();
         assertThat(result.stderr()).contains(words);
-    }
-
-    private static void assertHides(CommandResult result, String writes) {
-        assertThat(result.exitCode()).as("%s", result).isZero();
-        assertThat(result.stderr()).contains("hides " + writes);
     }
 
     private String create(String name) {
@@ -182,11 +108,5 @@ class ChecksIT {
 
     private String file(String name, String text) throws IOException {
         return Files.writeString(dir.resolve(name), text.replace('\'', '"')).toString();
-    }
-
-    private static String aged(String file) throws IOException {
-        return Files.setLastModifiedTime(
-                        Path.of(file), FileTime.from(Instant.now().minusSeconds(600)))
-                .toString();
     }
 }

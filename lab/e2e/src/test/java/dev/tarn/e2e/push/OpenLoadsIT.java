@@ -1,19 +1,10 @@
 package dev.tarn.e2e.push;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tarn.client.Cut;
-import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.FedDataset;
 import dev.tarn.known.KnownBug;
-import dev.tarn.proto.Dataset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

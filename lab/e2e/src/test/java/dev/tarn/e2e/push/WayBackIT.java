@@ -26,8 +26,8 @@ class WayBackIT {
         cluster.tarn("dataset", "create", "bad-night", "--key=id", "--partitions=1");
         cluster.tarn("push", "bad-night", row(1, 1));
         cluster.tarn("push", "bad-night", row(1, -1));
-        cluster.tarn("push", "bad-night", row(2, 20), "--patch");
-        cluster.tarn("push", "bad-night", row(2, -20), "--patch");
+        cluster.tarn("push", "bad-night", row(2, 20), "--patch", "--as-of", cluster.cut("bad-night"));
+        cluster.tarn("push", "bad-night", row(2, -20), "--patch", "--as-of", cluster.cut("bad-night"));
         assertThat(cluster.run("rollback", "bad-night").stdout()).contains("the same full push", "undid 1 patch");
         cluster.tarn("rollback", "bad-night", "--keep-patches");
         assertThat(read("bad-night")).containsExactly("1", "20");
@@ -38,11 +38,25 @@ class WayBackIT {
         cluster.tarn("dataset", "create", "only-deletes", "--key=id", "--partitions=1");
         cluster.tarn("push", "only-deletes", row(1, 1));
         Path mixed = Files.writeString(dir.resolve("mixed.csv"), "id,gone\n1,true\n2,false\n");
-        assertThat(cluster.run("push", "only-deletes", mixed.toString(), "--patch", "--delete-if=gone")
+        assertThat(cluster.run(
+                                "push",
+                                "only-deletes",
+                                mixed.toString(),
+                                "--patch",
+                                "--as-of",
+                                cluster.cut("only-deletes"),
+                                "--delete-if=gone")
                         .stderr())
                 .contains("lacks");
         Path deletes = Files.writeString(dir.resolve("deletes.csv"), "id,gone\n1,true\n");
-        cluster.tarn("push", "only-deletes", deletes.toString(), "--patch", "--delete-if=gone");
+        cluster.tarn(
+                "push",
+                "only-deletes",
+                deletes.toString(),
+                "--patch",
+                "--as-of",
+                cluster.cut("only-deletes"),
+                "--delete-if=gone");
         assertThat(read("only-deletes")).isEmpty();
     }
 

@@ -153,10 +153,18 @@ class PatchesAndGroupsIT {
         String csv = Files.writeString(dir.resolve("gone.csv"), "id,n,Gone\n1,,true\n")
                 .toString();
         for (String input : List.of(csv, file("{'id':1,'n':null,'Gone':true}"))) {
-            assertThat(cluster.run("push", "flagged", input, "--patch", "--delete-if=deleted")
+            assertThat(cluster.run(
+                                    "push",
+                                    "flagged",
+                                    input,
+                                    "--patch",
+                                    "--as-of",
+                                    cluster.cut("flagged"),
+                                    "--delete-if=deleted")
                             .stderr())
                     .contains("--delete-if");
-            String patch = cluster.tarn("push", "flagged", input, "--patch", "--delete-if=gone")
+            String patch = cluster.tarn(
+                            "push", "flagged", input, "--patch", "--as-of", cluster.cut("flagged"), "--delete-if=gone")
                     .get("push")
                     .asText();
             assertThat(cluster.run(
@@ -168,7 +176,7 @@ class PatchesAndGroupsIT {
                             .stderr())
                     .contains("1 delete");
         }
-        cluster.tarn("push", "flagged", file("{'id':2,'n':2}"), "--patch");
+        cluster.tarn("push", "flagged", file("{'id':2,'n':2}"), "--patch", "--as-of", cluster.cut("flagged"));
         assertThat(cluster.tarn("get", "flagged", "1", "2").get("values")).hasToString("[null,{\"n\":2}]");
     }
 
@@ -178,12 +186,16 @@ class PatchesAndGroupsIT {
         String narrow = file("{'id':1,'n':1}");
         String wide = file("{'id':1,'n':1,'z':1}");
         cluster.tarn("push", "guarded", narrow, "--label=m");
-        cluster.tarn("push", "guarded", wide, "--patch");
-        assertThat(cluster.run("push", "guarded", narrow, "--patch").stderr()).contains("lacks column 'z'");
-        assertThat(cluster.run("push", "guarded", wide).stderr()).contains("serves the label 'm'");
+        cluster.tarn("push", "guarded", wide, "--patch", "--as-of", cluster.cut("guarded"));
+        assertThat(cluster.run("push", "guarded", narrow, "--patch", "--as-of", cluster.cut("guarded"))
+                        .stderr())
+                .contains("lacks column 'z'");
+        assertThat(cluster.run("push", "guarded", wide, "--as-of", cluster.cut("guarded"))
+                        .stderr())
+                .contains("serves the label 'm'");
         String backup = dir.resolve("guarded.backup").toString();
         cluster.tarn("export", "guarded", backup);
-        cluster.tarn("push", "guarded", backup);
+        cluster.tarn("push", "guarded", backup, "--as-of", cluster.cut("guarded"));
         assertThat(cluster.tarn("get", "guarded", "1").path("label").asText()).isEqualTo("m");
         try (TarnClient client = TarnClient.connect(cluster.config(), "east");
                 EmbeddedReader reader =

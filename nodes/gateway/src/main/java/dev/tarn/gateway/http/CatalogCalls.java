@@ -86,8 +86,7 @@ record CatalogCalls(
         if (body.flag("bytes") != key.isEmpty()) {
             throw Inputs.invalid("Give either \"key\" with its columns, or \"bytes\": true");
         }
-        DatasetSpec spec = withSettings(body, DatasetSpec.newBuilder())
-                .setName(dataset)
+        DatasetSpec spec = withSettings(body, DatasetSpec.newBuilder().setName(dataset))
                 .addAllKeyColumns(key)
                 .setPlacingColumns(body.has("place_by") ? KeyPlacement.columns(key, body.texts("place_by")) : 0)
                 .setPartitions(body.has("partitions") ? body.count("partitions") : 0)
@@ -111,7 +110,8 @@ record CatalogCalls(
 
     CompletableFuture<Json.Content> set(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
-        SetSettings settings = JsonSettings.parse(new JsonObject(json, JsonSettings.membersAnd("no_rewind")));
+        // The Python client of release 0.5.0 always sends "no_rewind".
+        SetSettings settings = JsonSettings.parse(new JsonObject(json, JsonSettings.membersAnd("no_rewind")), dataset);
         String revision = ifMatch != null ? revision(ifMatch) : "";
         return change(dataset, () -> catalog.set(dataset, settings, revision))
                 .thenApply(done -> member("dataset", dataset));
@@ -119,7 +119,8 @@ record CatalogCalls(
 
     private static DatasetSpec.Builder withSettings(JsonObject body, DatasetSpec.Builder spec) {
         return DatasetSettings.apply(
-                JsonSettings.parse(body), body.has("ttl_ms") ? spec.setTtlMs(body.millis("ttl_ms")) : spec);
+                JsonSettings.parse(body, spec.getName()),
+                body.has("ttl_ms") ? spec.setTtlMs(body.millis("ttl_ms")) : spec);
     }
 
     /** A definition sets them only for a new dataset, and must not seem to have changed them. */

@@ -2,9 +2,9 @@ package dev.tarn.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.ObjectArrays;
-import dev.tarn.gateway.connection.Inputs;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.AsOfRefusals;
 import java.io.IOException;
 
 /** The settings of a dataset that can change, as members of a request or an answer. 0 and "" stand for the defaults. */
@@ -16,13 +16,13 @@ final class JsonSettings {
                 others, new String[] {"keep", "rewind_ms", "checkpoint_ms", "retire_after_ms", "home"}, String.class);
     }
 
-    static SetSettings parse(JsonObject body) {
-        SetSettings.Builder settings = SetSettings.newBuilder().setNoRewind(body.flag("no_rewind"));
+    static SetSettings parse(JsonObject body, String dataset) {
+        if (body.has("rewind_ms")) {
+            throw AsOfRefusals.rewind(dataset);
+        }
+        SetSettings.Builder settings = SetSettings.newBuilder();
         if (body.has("keep")) {
             settings.setKeep(body.count("keep"));
-        }
-        if (body.has("rewind_ms")) {
-            settings.setRewindMs(body.millis("rewind_ms"));
         }
         if (body.has("checkpoint_ms")) {
             settings.setCheckpointMs(body.millis("checkpoint_ms"));
@@ -33,18 +33,12 @@ final class JsonSettings {
         if (body.has("home")) {
             settings.setHomeRegion(body.text("home"));
         }
-        if (settings.getNoRewind() && settings.hasRewindMs()) {
-            throw Inputs.invalid("Give \"rewind_ms\" or \"no_rewind\", not both");
-        }
         return settings.build();
     }
 
     /** Those that differ from their defaults. */
     static void write(DatasetSpec spec, JsonGenerator out) throws IOException {
         writeUnlessZero("keep", spec.getKeep(), out);
-        if (spec.hasRewindMs()) {
-            out.writeNumberField("rewind_ms", spec.getRewindMs());
-        }
         writeUnlessZero("checkpoint_ms", spec.getCheckpointMs(), out);
         writeUnlessZero("retire_after_ms", spec.getRetireMs(), out);
         writeUnlessZero("ttl_ms", spec.getTtlMs(), out);

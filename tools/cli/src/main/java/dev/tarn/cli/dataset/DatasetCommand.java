@@ -168,7 +168,8 @@ public final class DatasetCommand {
             if (replicas < States.FEWEST_REPLICAS || replicas > Limits.REPLICAS) {
                 throw wrongUsage("--replicas must be from " + States.FEWEST_REPLICAS + " to " + Limits.REPLICAS);
             }
-            return DatasetSettings.apply(checkUsage(settings::given), spec).build();
+            return DatasetSettings.apply(checkUsage(() -> settings.given(name)), spec)
+                    .build();
         }
     }
 

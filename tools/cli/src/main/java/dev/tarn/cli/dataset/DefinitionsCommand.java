@@ -177,8 +177,14 @@ abstract class DefinitionsCommand extends AdminCommand {
         /** One that was never loaded may be left from an interrupted run, and gets the rest of its definition. */
         private static void requireFit(Dataset found, Definition saved) {
             requireSameSettings(
-                    found.getSpec().toBuilder().clearCountsDurations().build(),
-                    saved.getSpec().toBuilder().clearCountsDurations().build());
+                    found.getSpec().toBuilder()
+                            .clearCountsDurations()
+                            .clearRewindMs()
+                            .build(),
+                    saved.getSpec().toBuilder()
+                            .clearCountsDurations()
+                            .clearRewindMs()
+                            .build());
             if (States.neverLoaded(found)) {
                 return;
             }

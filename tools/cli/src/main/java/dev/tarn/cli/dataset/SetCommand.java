@@ -10,7 +10,6 @@ import dev.tarn.status.DatasetRows;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "set", description = "Change the settings that are given, and show them all.")
@@ -21,34 +20,21 @@ final class SetCommand extends AdminCommand {
     @Mixin
     SettingFlags flags;
 
-    @Option(names = "--no-rewind", description = "Remove the rewind.")
-    boolean noRewind;
-
     @Override
     protected void checkOptions() {
-        if (checkUsage(flags::given).hasRewindMs() && noRewind) {
-            throw wrongUsage("Give --rewind or --no-rewind, not both");
-        }
+        checkUsage(() -> flags.given(name));
     }
 
     @Override
     protected void run(Admin admin) {
-        SetSettings change = flags.given().toBuilder().setNoRewind(noRewind).build();
+        SetSettings change = flags.given(name);
         var summary = DatasetRows.summary(await(
                 change.equals(SetSettings.getDefaultInstance())
                         ? admin.describe(name)
                         : admin.setSettings(name, change)));
         print(
                 summary,
-                new Listing(
-                                "settings",
-                                "name",
-                                "keep",
-                                "rewind_ms",
-                                "checkpoint_ms",
-                                "retire_after_ms",
-                                "purge_within_ms",
-                                "home")
+                new Listing("settings", "name", "keep", "checkpoint_ms", "retire_after_ms", "purge_within_ms", "home")
                         .addAll(List.of(
                                 summary.hasNonNull("checkpoint_ms")
                                         ? summary

@@ -1,6 +1,7 @@
 package dev.tarn.cli.dataset;
 
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.AsOfRefusals;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -11,9 +12,10 @@ import picocli.CommandLine.Option;
 
 /** The settings of a dataset that can be changed later. */
 final class SettingFlags {
-    @Option(names = "--rewind", paramLabel = "AGE", description = "The age of a push's data when it has no --as-of.")
+    /** It is only refused, with the advice that an unknown option would lack. */
+    @Option(names = "--rewind", hidden = true)
     @Nullable
-    Duration rewind;
+    String rewind;
 
     @Option(
             names = "--checkpoint",
@@ -55,13 +57,15 @@ final class SettingFlags {
     @Nullable
     String home;
 
-    SetSettings given() {
+    SetSettings given(String dataset) {
+        if (rewind != null) {
+            throw AsOfRefusals.rewind(dataset);
+        }
         if (keep != null && (keep < 1 || keep > Limits.KEPT_VERSIONS)) {
             throw new TarnException(ErrorCode.INVALID, "--keep must be from 1 to " + Limits.KEPT_VERSIONS);
         }
         SetSettings.Builder settings = SetSettings.newBuilder();
         Optional.ofNullable(keep).ifPresent(settings::setKeep);
-        Optional.ofNullable(rewind).map(Duration::toMillis).ifPresent(settings::setRewindMs);
         Optional.ofNullable(checkpoint).map(Duration::toMillis).ifPresent(settings::setCheckpointMs);
         Optional.ofNullable(retireAfter).map(Duration::toMillis).ifPresent(settings::setRetireMs);
         Optional.ofNullable(purgeWithin).map(Duration::toMillis).ifPresent(settings::setPurgeMs);

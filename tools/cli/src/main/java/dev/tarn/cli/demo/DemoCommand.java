@@ -49,8 +49,9 @@ public final class DemoCommand extends Subcommand {
         cluster.up();
         step("2. Push last night's recommendations for %,d users.".formatted(DemoData.USERS));
         Instant asOf = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        String lastNight = asOf.minus(1, ChronoUnit.DAYS).toString();
         tarn(cluster, "dataset", "create", DATASET, "--key", "user_id", "--partitions", "3");
-        tarn(cluster, "push", DATASET, DemoData.writeNight(dir, 1).toString(), "--as-of", "1h");
+        tarn(cluster, "push", DATASET, DemoData.writeNight(dir, 1).toString(), "--as-of", lastNight);
         serve(cluster, DemoData.writeNight(dir, 2), asOf);
 
         print(screen.totals(), "\n" + screen.summary() + "\nFor a cluster of your own: ./tarn local up");

@@ -30,7 +30,7 @@ public final class CutCommand extends Subcommand {
             String text = await(Cut.take(client, name, validFor)).text();
             print(Output.object().put("cut", text), text);
             note(
-                    "A push as of this cut hides all earlier streamed writes, so its job's input must have every one of them."
+                    "A push as of this cut replaces all earlier streamed writes and patches, so its job's input must have every one of them."
                             + " If that input lags the stream, as a lake does, give --as-of the data's own time instead.");
         }
     }

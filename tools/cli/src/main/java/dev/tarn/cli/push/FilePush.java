@@ -19,6 +19,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -26,12 +27,12 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Patches;
+import dev.tarn.protocol.rules.Restores;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.FilledColumns;
-import dev.tarn.push.HiddenWrites;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
@@ -43,6 +44,8 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -67,6 +70,9 @@ public final class FilePush {
     private static final long NOTE_EVERY_S = 10;
     private static final long ABORT_WAIT_S = 5;
 
+    /** S3, and some file systems, keep only whole seconds. */
+    private static final Duration FILE_TIME_SLACK = Duration.ofSeconds(1);
+
     private final TarnClient client;
     private final Admin admin;
     private final PushJob job;
@@ -78,7 +84,6 @@ public final class FilePush {
     private volatile boolean sealing;
     private boolean exact;
     private @Nullable String deleteIf;
-    private @Nullable HiddenWrites hidden;
 
     public FilePush(
             TarnClient client,
@@ -144,21 +149,38 @@ public final class FilePush {
         });
     }
 
-    /** The push then stops if the files are older than writes that it would hide. */
-    void findHiddenWrites(InputFiles files, Confirmed confirmed, boolean counts) throws IOException {
-        hidden = abortingOnFailure(() -> new HiddenWrites(client, job, files.written(), confirmed, counts));
-    }
-
-    /** A patch shows which writes it hides only once its keys are read. */
-    private void checkHiddenWrites() {
-        if (hidden != null) {
-            hidden.requireNoneAfterInput();
-            hidden.report().ifPresent(notes);
+    /**
+     * Aborts a push whose time is later than its input, as the present time is. The served version's time hides nothing new, so a
+     * standing file of corrections may name the night that it corrects.
+     */
+    void checkTimeAgainst(IOSupplier<Optional<Instant>> written) throws IOException {
+        Dataset dataset = job.dataset();
+        Version served = States.currentVersion(dataset);
+        Push push = States.push(dataset, job.target().pushId()).orElseThrow();
+        long servedMs = Math.max(
+                Patches.floor(dataset, served, push.getPatch()).getAsOfMs(),
+                States.pushBeneath(dataset, served.getPushId())
+                        .map(Push::getBegunMs)
+                        .orElse(0L));
+        boolean mayHide = dataset.getStreamed()
+                || Restores.holdsStreamedWrites(dataset)
+                || dataset.getPushesList().stream().anyMatch(Push::getPatch);
+        if (!mayHide || push.getAsOfMs() <= servedMs) {
+            return;
         }
-    }
-
-    private byte[] keyOf(Row row, DatasetCodec codec) {
-        return hidden == null ? row.key(codec) : hidden.notePatched(row.key(codec));
+        Instant asOf = Instant.ofEpochMilli(push.getAsOfMs());
+        abortingOnFailure(() -> {
+            Instant input = written.get().orElse(asOf);
+            if (input.plus(FILE_TIME_SLACK).isBefore(asOf)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The input dates from " + input + ", so it can't have the writes and patches up to " + asOf
+                                + " that the push would hide. Nothing was pushed. Give --as-of the time up to which the"
+                                + " job's input was complete. If nothing has changed since, or you mean to discard it, add "
+                                + Check.HIDDEN_WRITES.flag());
+            }
+            return input;
+        });
     }
 
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
@@ -216,18 +238,15 @@ public final class FilePush {
         FilledColumns unserved = unservedIn(files, codec);
         Confirmed confirmed = job.confirmed(options);
         Manifest served = InputEnds.served(job.dataset(), job.target().patch());
-        // A patch has any size, and the job's own count is the better proof.
-        Confirmed ofEnds = job.target().patch() || !expected.equals(ExpectedRows.ANY)
-                ? confirmed.and(Check.FEWER_PARTS)
-                : confirmed;
+        // The job's own count is the better proof, and a patch has any size.
+        Confirmed ofEnds = !expected.equals(ExpectedRows.ANY)
+                ? confirmed.and(Check.NO_MARKER, Check.FEWER_PARTS)
+                : job.target().patch() ? confirmed.and(Check.FEWER_PARTS) : confirmed;
         columns.noteInput(
                 files.exported().isPresent() ? served : files.ends().requireLike(served, job.servedAtStart(), ofEnds));
         if (!confirmed.has(Check.REMOVED_COLUMN)) {
             schemas.requireShown();
             codec = codec.newestOnly();
-        }
-        if (hidden != null) {
-            hidden.requireNoneAfterInput();
         }
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
@@ -255,7 +274,6 @@ public final class FilePush {
         }
         columns.checkJson(input.notInJson(), input.withinJsonNulls(), mayLack);
         job.checkKeyCount(results, options);
-        checkHiddenWrites();
         schemas.register(admin, job);
         sealing = true;
         try {
@@ -287,7 +305,6 @@ public final class FilePush {
                 ? ObjectArrays.concat(options, new PushJob.Option(false, Confirmed.of(Check.EMPTY, Check.KEY_COUNT)))
                 : options;
         job.checkKeyCount(results, sealWith);
-        checkHiddenWrites();
         rows.erasures().proposeTo(client, job, erasures);
         boolean takesFeedsBack = exact && job.dataset().getRestore().getRewinds();
         if (!takesFeedsBack
@@ -332,11 +349,11 @@ public final class FilePush {
                     input,
                     bytes,
                     byThread.stream()
-                            .<Receiver<Row>>map(task -> (row, place) -> task.put(keyOf(row, codec), value.apply(row)))
+                            .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), value.apply(row)))
                             .toList());
         } else {
             try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
-                Receiver<Row> collect = (row, place) -> latest.add(keyOf(row, codec), value.apply(row), place);
+                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), value.apply(row), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
                 latest.drainTo(byThread.stream()
                         .<BiConsumer<byte[], byte[]>>map(task -> task::put)

@@ -5,20 +5,18 @@ import static dev.tarn.client.TarnClient.await;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import dev.tarn.cli.ConfirmFlag;
-import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.load.CsvFlags;
 import dev.tarn.cli.restore.BackupRows;
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
-import dev.tarn.proto.Push;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
@@ -55,10 +53,9 @@ public final class PushCommand extends Subcommand {
             names = "--as-of",
             paramLabel = "TIME",
             description =
-                    "The time up to which the data is complete, in ISO-8601 or as an age such as 3h. Streamed writes since"
-                            + " then win over it. The text of `tarn cut` is right only if the job's input has every"
-                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused if some"
-                            + " were saved after the files were written.")
+                    "The time up to which the data is complete, in ISO-8601 with its zone. Streamed writes and patches"
+                            + " since then stay on top of it. The text of `tarn cut` replaces all from before that cut."
+                            + " Needed for a patch, and once the dataset has streamed writes or patches.")
     @Nullable
     String asOf;
 
@@ -194,26 +191,21 @@ public final class PushCommand extends Subcommand {
         PushJob job = begin(client, files, given);
         FilePush push = newPush(client, job);
         push.deleteIf(deleteIf);
-
-        boolean hides = given.equals(AsOf.NOW)
-                || push.abortingOnFailure(files::batchTime).isPresent();
-        // An export without --as-of brings its own time.
-        boolean isRestored = asOf == null && !patch && files.exported().isPresent();
-        if (hides || (given.movesWithThePush() && !isRestored)) {
-            push.findHiddenWrites(files, confirm.checks(), hides);
-        }
-        if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS, job.servedAtStart())) {
-            push.checkAdditions(client, files);
-        }
-        if (!hides && !confirm.checks().has(Check.HIDDEN_WRITES)) {
+        if (!confirm.checks().has(Check.HIDDEN_WRITES)) {
+            if (asOf != null) {
+                // A cut says that earlier writes are to go. Only an export that states its own time can contradict it.
+                push.checkTimeAgainst(Cut.isText(asOf.strip()) ? files::batchTime : files::written);
+            }
             push.checkLaterPatches(files);
+        }
+        if (!confirm.checks().has(Check.EXPORTED_ADDITIONS, job.servedAtStart())) {
+            push.checkAdditions(client, files);
         }
         return push.run(files, new PushJob.Option(hold || canary != null, confirm.checks()));
     }
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
         if (files.opensAtOnce()) {
-
             return beginAt(
                     client,
                     files,
@@ -222,21 +214,10 @@ public final class PushCommand extends Subcommand {
                             .flatMap(export -> ageOf(client, files, export, given))
                             .orElse(given));
         }
-        // The rows may be as old as this moment, so the cut can't wait until they are read.
-        PushJob job;
-        try {
-            job = beginAt(client, files, given);
-        } catch (TarnException refused) {
-            if (asOf != null || refused.code() != ErrorCode.CONFLICT) {
-                throw refused;
-            }
-            // The rewind may be what was refused, and an export doesn't take that.
-            return beginAt(
-                    client, files, AsOf.exported(files.open(false).exported().orElseThrow(() -> refused)));
-        }
-        Push begun = States.push(job.dataset(), job.target().pushId()).orElseThrow();
+        // A refusal shouldn't wait until a pipe has ended, and without --as-of the cut must lie before any write.
+        PushJob job = beginAt(client, files, given);
         return newPush(client, job)
-                .giveWayToBackup(files, export -> ageOf(client, files, export, given.asBegun(job.dataset(), begun)))
+                .giveWayToBackup(files, export -> ageOf(client, files, export, given))
                 .map(age -> beginAt(client, files, age))
                 .orElse(job);
     }
@@ -257,7 +238,11 @@ public final class PushCommand extends Subcommand {
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {
         return await(PushJob.begin(
-                client, name, time, files.listedBytes(), new PushOptions(patch, label, Strings.nullToEmpty(runId))));
+                client,
+                name,
+                time.confirming(confirm.checks()),
+                files.listedBytes(),
+                new PushOptions(patch, label, Strings.nullToEmpty(runId))));
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
@@ -269,10 +254,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private AsOf asOf() {
-        if (asOf == null) {
-            return AsOf.DEFAULT;
-        }
-        return DurationConverter.accepts(asOf) ? AsOf.age(new DurationConverter().convert(asOf)) : AsOf.parse(asOf);
+        return asOf == null ? AsOf.DEFAULT : AsOf.parse(asOf, name);
     }
 
     private static ObjectNode document(PushResult result) {
