@@ -58,3 +58,5 @@ A job whose clock is wrong just as the log's is passes. Times that it takes from
 
 **Test.** `UnmeasuredOutageIT`. It replaces an expected failure in `TimekeepingTest`, which demanded that the log's own readings show the error, and so could never pass.
 [A script](../trials/bugs/O6-log-restarts-with-slow-clocks.py) restarts a log with clocks that are 40 s behind. At `1e314740` the push hid the later write, and now it is refused.
+
+**A limit.** If the pusher's clock is wrong just as the log's is, a true time from elsewhere still hides the writes in between. No witness is left, and a cut needs no clock. The end of `UnmeasuredOutageIT` shows it.

@@ -37,3 +37,7 @@ But a batch recomputes its rows, so they seldom equal the stream's. It also refu
 Correct pushes in 16 test classes were given `--confirm=hidden-writes` for it, as judged by reading them. A job that keeps that flag also loses the check of files that are provably too old, so it would be less safe than now. The change was undone.
 
 Dating a folder by its oldest file was not built. A copy renews every file's time, and a job can read long before it writes its first part.
+
+## The end
+
+[`now` is gone, and so is the search](../fixed-as-of.md). `AsOfIT.aFreshCopyOfOldFilesHidesAWriteOnlyAsOfACut` replaces the expected failure.

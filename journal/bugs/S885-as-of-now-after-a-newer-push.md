@@ -40,3 +40,8 @@ A tester, a model, broke that fix. The refusal advised a time with which the old
 **Open.** A patch without a time still lies over a newer full push. Refusing it was built, and a tester showed that this stopped a standing file of corrections that is patched on after each night.
 The two have the same files, times and commands, so the refusal was taken out: `heedsFullPushes` is the one condition. `anOldPatchWithoutATimeReplacesNoRowOfANewerFullPush` is expected to fail,
 and `aStandingFileOfCorrectionsLiesOverEachNight` shows the use that it would break. Only a new way for a job to say which it means could pass both.
+
+## The end
+
+[Every patch names its time](../fixed-as-of.md), and so does every push over patches. A standing file names the night that it corrects. `AsOfIT` replaces `OvertakenInputIT`, and
+its `anOldPatchReplacesNoRowOfANewerFullPushThatGaveNoTime` the expected failure.

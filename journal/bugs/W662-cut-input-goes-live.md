@@ -18,3 +18,11 @@ Only the job's own count can tell. Demanding `--expect-rows` of every push would
 **Cost.** A job that stops writing its marker or its last line break, or writes fewer parts than it always has, needs one confirmation. Each text file is opened once more. The manifest has five new fields, which older programs ignore.
 
 **Test.** `InputEndsTest`. `textThatLacksItsLastLinesIsRefused` is expected to fail, and so is `UnfinishedFolderTest.refusesAFolderThatLacksItsLastPart`, which has no earlier push.
+
+## A safer default, and a limit
+
+Parts that don't name their total now need a marker or `--expect-rows` in every push and patch, and no longer only after a push that had a marker. A copy that stops early often lacks the marker, though a tool that copies in the order of names brings `_SUCCESS` first.
+A job that writes none gives its count, or the standing `--confirm=no-marker`.
+
+The rest is a limit. A required count would be taken with `wc -l` from the cut file. `AsOfIT.onlyTheJobsCountShowsThatTextOrAMarkedFolderLacksItsEnd` replaces both expected failures, and
+`numberedPartsNeedAMarkerOrACountInAFirstPushAndInAPatch` tests the default.

@@ -20,3 +20,8 @@ over about 1,000 puts a second that came in batches. The error was 50 ms, and th
 There is no safe way on either. A cut is wrong for a lake, an earlier time leaves the same put on top, and a later one may hide writes that the batch lacks.
 
 `OpenLoadsIT.aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow` is expected to fail. It now demands that the push succeeds, so a failed command can't look like a fix.
+
+## A limit
+
+Keeping the put loses nothing, and gives what the same put a moment later would give. The expected failure is replaced by `DoubtfulCutsTest.aPutFromJustBeforeTheTimeLiesBelowTheCutUnlessItIsWithinTheClocksError`
+and `theCutIsASecondEarlyWhereNoLogNodeCanSayMore`, which set the error and so need no race.

@@ -1,5 +1,6 @@
 package dev.tarn.e2e.push;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.e2e.support.Exports;
@@ -57,6 +58,13 @@ class UnmeasuredOutageIT {
             String cut = cluster.tarn("cut", "d").get("cut").asText();
             assertThat(push(cluster, "+40s", cut).exitCode()).isZero();
             assertThat(Exports.rows(cluster, "d")).containsExactly("{'id':1,'n':0}");
+
+            // The limit: if the true time is 40 s ahead of both the log's clock and the pusher's, nothing shows that.
+            Instant trueTime = Instant.now().plusSeconds(40);
+            Path batch = Files.setLastModifiedTime(Path.of(row(3)), FileTime.from(trueTime));
+            cluster.tarn("write", "d", row(4));
+            cluster.tarn("push", "d", batch.toString(), "--as-of", trueTime.toString());
+            assertThat(Exports.rows(cluster, "d")).containsExactly("{'id':1,'n':3}");
         }
     }
 
