@@ -3,7 +3,6 @@ package dev.tarn.controller;
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SealPush;
@@ -24,8 +23,7 @@ class GrowthReadinessTest {
         cluster.run(command()
                 .setCreateDataset(CreateDataset.newBuilder()
                         .setSpec(DatasetSpec.newBuilder().setPartitions(1))));
-        cluster.run(
-                command().setBeginPush(BeginPush.newBuilder().setPushId(PUSH).setPatch(kind.equals("patch"))));
+        cluster.run(command().setBeginPush(cluster.atCut().setPushId(PUSH).setPatch(kind.equals("patch"))));
         SealPush.Builder seal = SealPush.newBuilder().setPushId(PUSH).setHold(kind.equals("canary"));
         seal.getManifestBuilder().addPartitionsBuilder().setKeys(1);
         cluster.run(command().setSealPush(seal));

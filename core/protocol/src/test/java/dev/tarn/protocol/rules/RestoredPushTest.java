@@ -65,7 +65,13 @@ class RestoredPushTest {
         tarn.serve("a", tarn.hold("a", "night", 100, begin -> begin.setRun("night")));
         tarn.serve(
                 "a", tarn.hold("a", "hour", 200, begin -> begin.setRun("hour").setPatch(true)));
-        restore(export(100).setVersion(1));
+        tarn.serve(
+                "a",
+                tarn.hold(
+                        "a",
+                        "backup",
+                        200,
+                        begin -> begin.setExported(export(100).setVersion(1))));
 
         assertThat(JobRuns.served(tarn.dataset("a"), "night")).isPresent();
         tarn.serve(
