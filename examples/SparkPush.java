@@ -3,9 +3,9 @@ import static org.apache.spark.sql.functions.collect_list;
 import static org.apache.spark.sql.functions.count;
 import static org.apache.spark.sql.functions.sort_array;
 
-import dev.tarn.push.AsOf;
 import dev.tarn.spark.TarnPush;
 import java.io.IOException;
+import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 
 /**
@@ -14,8 +14,9 @@ import org.apache.spark.sql.SparkSession;
  */
 public class SparkPush {
     public static void main(String[] args) throws IOException {
+        var options = Map.of("cluster", args[0], "region", args[1], "dataset", args[2], "asOf", args[3]);
         try (SparkSession spark = SparkSession.builder().appName("connections").getOrCreate();
-                TarnPush push = TarnPush.begin(args[0], args[1], args[2], AsOf.parse(args[3]))) {
+                TarnPush push = TarnPush.begin(options)) {
             spark.read()
                     .json(args[4])
                     .groupBy(col("from").as("member_id"))

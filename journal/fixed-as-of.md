@@ -33,7 +33,7 @@ A cut is exempt, since it is the way to replace all writes on purpose. A `--batc
 So the as-of time stays as it was, and `begun_ms`, which 0.5.0 already stored, bounds patches. A refused patch has a safe way on: repeat the full push with its true time. A cut is compared by offsets, so it still needs no clock.
 The price is that a late full push with a time can replace an undated one. It hides no write or patch, and a rollback undoes it.
 
-**Spark's `TarnPush.begin` takes an `AsOf`.** It was documented as a cut, but it was `now` by another name, and the example used it on files. Only the deleted scan had protected that example. `TarnPush.cut` takes a cut in so many words.
+**Spark's `TarnPush.begin` takes a write's options, `asOf` among them.** It was documented as a cut, but it was `now` by another name, and the example used it on files. Only the deleted scan had protected that example. `TarnPush.cut` takes a cut in so many words. A first try took an `AsOf`, which no job can pass, since the connector's jar relocates that class. The old overload with `PushOptions` had the same fault.
 
 **A stored rewind is ignored.** Logs of formats 1 to 3 hold commands, so the fold still heeds it there. It also held checkpoints back. Keeping that would have left a setting that nobody can see or remove, so a dataset whose data lags by over half its checkpoint age must raise that age.
 

@@ -10,15 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** The dataset that a job writes, and from where. It is read on the driver, so executors need no cluster file. */
 record Target(ClusterConfig cluster, String region, String dataset) implements Serializable {
     static Target of(CaseInsensitiveStringMap options) {
-        return of(require(options, "cluster"), options.get("user"), options.get("region"), require(options, "dataset"));
-    }
-
-    static Target of(String clusterFile, @Nullable String user, @Nullable String region, String dataset) {
-        ClusterConfig read = ClusterFile.read(Path.of(clusterFile));
+        ClusterConfig read = ClusterFile.read(Path.of(require(options, "cluster")));
+        String user = options.get("user");
+        String region = options.get("region");
         return new Target(
                 user == null ? read : read.asUser(user),
                 region == null ? read.regions().get(0) : region,
-                dataset);
+                require(options, "dataset"));
     }
 
     static String require(CaseInsensitiveStringMap options, String option) {

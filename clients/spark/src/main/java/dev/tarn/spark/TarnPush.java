@@ -1,5 +1,6 @@
 package dev.tarn.spark;
 
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
@@ -45,28 +46,22 @@ public final class TarnPush implements AutoCloseable {
         }
     }
 
-    /** Only the driver needs the cluster file. */
-    public static TarnPush begin(String clusterFile, String region, String dataset, AsOf asOf) {
-        return begin(clusterFile, null, region, dataset, asOf, PushOptions.DEFAULT);
-    }
-
-    /**
-     * Begins a patch, a push with a label, or a push into a secure cluster.
-     *
-     * @param user whose files the executors must have at the same paths as the driver
-     */
-    public static TarnPush begin(
-            String clusterFile, @Nullable String user, String region, String dataset, AsOf asOf, PushOptions options) {
-        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), asOf, options);
+    /** Takes those options of a write that say where it goes and what it is, such as cluster, dataset, asOf and patch. */
+    public static TarnPush begin(Map<String, String> options) {
+        TarnPush push = new WriteOptions(new CaseInsensitiveStringMap(options)).begin();
         UNCLAIMED.put(push.id(), push);
         return push;
     }
 
-    /** What {@code tarn cut} prints, for the option {@code asOf} or {@link AsOf#parse}. Take it before the job reads its input. */
-    public static String cut(String clusterFile, @Nullable String user, String region, String dataset) {
-        try (TarnClient client =
-                TarnClient.connect(Target.of(clusterFile, user, region, dataset).cluster(), region)) {
-            return await(Cut.take(client, dataset)).text();
+    /**
+     * What {@code tarn cut} prints, for the option asOf. Take it before the job reads its input.
+     *
+     * @param options cluster and dataset, and maybe region and user
+     */
+    public static String cut(Map<String, String> options) {
+        Target target = Target.of(new CaseInsensitiveStringMap(options));
+        try (TarnClient client = TarnClient.connect(target.cluster(), target.region())) {
+            return await(Cut.take(client, target.dataset())).text();
         }
     }
 

@@ -45,10 +45,10 @@ record WriteOptions(CaseInsensitiveStringMap given) {
 
     /** The push that the job has begun, or else a new one. */
     TarnPush push() {
-        if (given.containsKey(PUSH)) {
-            return TarnPush.claim(given.get(PUSH));
-        }
+        return given.containsKey(PUSH) ? TarnPush.claim(given.get(PUSH)) : begin();
+    }
 
+    TarnPush begin() {
         return new TarnPush(
                 Target.of(given),
                 asOf().confirming(toSeal().confirmed()),

@@ -1,5 +1,6 @@
 package dev.tarn.spark;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
@@ -287,9 +288,10 @@ class SparkWriteIT {
     void writesStreamedAfterTheCutWin() throws IOException {
         create("cut");
         cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "cut", "-");
-        String file = cluster.file().toString();
-        AsOf cut = AsOf.parse(TarnPush.cut(file, null, "east", "cut"));
-        try (TarnPush push = TarnPush.begin(file, "east", "cut", cut)) {
+        Map<String, String> options = new HashMap<>(Map.of("cluster", cluster.file().toString(), "dataset", "cut"));
+        assertThatThrownBy(() -> TarnPush.begin(options)).hasMessageContaining("option asOf");
+        options.put("asOf", TarnPush.cut(options));
+        try (TarnPush push = TarnPush.begin(options)) {
             cluster.runWithInput("{\"id\":1,\"n\":-2}", "write", "cut", "-");
             spark.range(2)
                     .withColumn("n", col("id"))

@@ -91,6 +91,9 @@ public final class PushRules {
         if (begin.getPatch()) {
             requireAfterUndated(dataset, before, begin);
         }
+        if (restores && !begin.getOfRestore() && begin.getExported().getAsOfMs() < before.getAsOfMs()) {
+            requireNoWrites(dataset);
+        }
         long asOfMs = restores
                 ? Math.max(
                         begin.getExported().getAsOfMs(),
@@ -248,14 +251,19 @@ public final class PushRules {
 
     /** The data's age is unknown, so the push keeps the time of the version that it replaces. */
     private static long undatedMs(Dataset.Builder dataset, Version current) {
+        requireNoWrites(dataset);
+        // The cut was read before this record, and so before any write: it can't hide one.
+        return Patches.floor(dataset, current, true).getAsOfMs();
+    }
+
+    /** For a push that names no moment. */
+    private static void requireNoWrites(Dataset.Builder dataset) {
         if (dataset.getStreamed() || Restores.holdsStreamedWrites(dataset)) {
             String name = dataset.getSpec().getName();
             throw AsOfRefusals.undated(
                     "Dataset " + name + (dataset.getStreamed() ? " takes" : " was restored with") + " streamed writes",
                     name);
         }
-        // The cut was read before this record, and so before any write: it can't hide one.
-        return Patches.floor(dataset, current, true).getAsOfMs();
     }
 
     /** A full push that gave no time may have data from up to its start. A cut is compared without a clock. */

@@ -48,6 +48,7 @@ class RestoredPushTest {
                 .hasMessageContaining("--as-of");
         assertThatThrownBy(() -> tarn.begin("a", 0, begin -> begin.clearAsOf().setPatch(true)))
                 .hasMessageContaining("--as-of");
+        assertThatThrownBy(() -> restore(export(400))).as("an older export").hasMessageContaining("--as-of");
         tarn.push("a", "tonight", 600);
         assertThat(tarn.served("a")).isEqualTo("tonight");
     }

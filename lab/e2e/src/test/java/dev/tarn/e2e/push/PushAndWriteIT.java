@@ -101,7 +101,7 @@ class PushAndWriteIT {
         Advice.follow(cluster, "push", name, night);
         String before = cluster.tarn("cut", name).get("cut").asText();
         cluster.tarn("write", name, file("trust.csv", "id,trust\n1,5\n"), "--merge");
-        assertFails(cluster.run("push", name, night), "time up to which the data is complete", "`now` hides");
+        assertFails(cluster.run("push", name, night), "time up to which the data is complete", "tarn cut " + name);
 
         cluster.tarn("push", name, night, "--as-of", before);
         assertFails(
@@ -116,7 +116,7 @@ class PushAndWriteIT {
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'trust':5,'gone':null}");
 
         Advice.follow(cluster, "push", name, night, "--as-of", cluster.cut(name));
-        cluster.tarn("push", name, night, "--as-of", cluster.cut(name), "--confirm=hidden-writes");
+        cluster.tarn("push", name, night, "--as-of", cluster.cut(name));
     }
 
     @Test
