@@ -5,7 +5,6 @@ import dev.tarn.protocol.config.ClusterFile;
 import java.io.Serializable;
 import java.nio.file.Path;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import org.jspecify.annotations.Nullable;
 
 /** The dataset that a job writes, and from where. It is read on the driver, so executors need no cluster file. */
 record Target(ClusterConfig cluster, String region, String dataset) implements Serializable {

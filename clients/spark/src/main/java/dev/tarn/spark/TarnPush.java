@@ -1,6 +1,5 @@
 package dev.tarn.spark;
 
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
@@ -15,6 +14,7 @@ import dev.tarn.push.PushResult;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

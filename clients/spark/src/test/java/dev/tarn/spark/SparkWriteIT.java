@@ -1,6 +1,5 @@
 package dev.tarn.spark;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
@@ -16,7 +15,6 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.push.AsOf;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
@@ -27,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -288,7 +287,8 @@ class SparkWriteIT {
     void writesStreamedAfterTheCutWin() throws IOException {
         create("cut");
         cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "cut", "-");
-        Map<String, String> options = new HashMap<>(Map.of("cluster", cluster.file().toString(), "dataset", "cut"));
+        Map<String, String> options =
+                new HashMap<>(Map.of("cluster", cluster.file().toString(), "dataset", "cut"));
         assertThatThrownBy(() -> TarnPush.begin(options)).hasMessageContaining("option asOf");
         options.put("asOf", TarnPush.cut(options));
         try (TarnPush push = TarnPush.begin(options)) {

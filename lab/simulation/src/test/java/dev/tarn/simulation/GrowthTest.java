@@ -1,5 +1,7 @@
 package dev.tarn.simulation;
 
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,8 +59,15 @@ class GrowthTest {
             grow(quiet, 4);
             for (int step = 0; step < 40; step++) {
                 quiet.put(step % Rows.KEYS, 10 + step);
-                List<Long> scanned = new ArrayList<>();
-                application.reader().scan(row -> scanned.add(row.key().asLong()), quiet::await);
+                List<Long> scanned;
+                try {
+                    scanned = scan(quiet, application);
+                } catch (TarnException e) {
+                    // The manual lets a scan fail if its base is replaced under it. The next one must be whole.
+                    assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+                    assertThat(e).hasMessageEndingWith("is closed");
+                    scanned = scan(quiet, application);
+                }
                 assertThat(scanned).containsExactlyInAnyOrderElementsOf(KEYS);
                 quiet.runFor(500);
             }
@@ -70,6 +79,12 @@ class GrowthTest {
                     .map(push -> States.keys(push.getManifest()))
                     .containsExactly((long) Rows.KEYS);
         });
+    }
+
+    private static List<Long> scan(Quiet quiet, SimApplication application) {
+        List<Long> keys = new ArrayList<>();
+        application.reader().scan(row -> keys.add(row.key().asLong()), quiet::await);
+        return keys;
     }
 
     @Test
