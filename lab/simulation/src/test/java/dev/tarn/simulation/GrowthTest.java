@@ -1,7 +1,5 @@
 package dev.tarn.simulation;
 
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Rewrites;
 import dev.tarn.push.AsOf;

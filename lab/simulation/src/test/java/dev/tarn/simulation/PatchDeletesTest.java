@@ -12,7 +12,6 @@ import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskResult;

@@ -120,8 +120,13 @@ final class UserGuards {
                 .thenCompose(task -> restore.commit(List.of(task), PushJob.Option.UNCHECKED)));
 
         var begun = PushJob.begin(client.tarn(), name, AsOf.DEFAULT, 0, labelled());
-        // By the manual, a dataset that is given more than plain rows, such as a patch's ordered deletes, counts as streamed.
-        expect("undated push", begun, !dataset.oracle.writes().isEmpty() || backup.hasDeltas(), "how recent its data is")
+        // By the manual, a dataset that is given more than plain rows, such as a patch's ordered deletes, counts as
+        // streamed.
+        expect(
+                        "undated push",
+                        begun,
+                        !dataset.oracle.writes().isEmpty() || backup.hasDeltas(),
+                        "how recent its data is")
                 .ifPresent(this::abort);
     }
 

@@ -45,9 +45,12 @@ final class Expected {
             assertGroup(datasets);
             datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
         }
-        if (format >= 5) {
-            names.addAll(List.of("rewound", "counted", "timed", "rewritten", "heir"));
+        if (format == 5) {
+            names.add("rewound");
             datasets.assertRows("rewound", "{'n':10}", "{'n':3}", "{'n':2}", "{'n':2}");
+        }
+        if (format >= 5) {
+            names.addAll(List.of("counted", "timed", "rewritten", "heir"));
             datasets.assertRows("counted", "{'n':1111}", "{'n':111}", "{'n':111}", "{'n':111}");
             datasets.assertRows("timed", "{'n':" + timed + "}", "{'n':3}", "{'n':1}", "{'n':1}");
             datasets.assertRows("rewritten", Collections.nCopies(Datasets.LONG_ROWS, Datasets.longRow("")));

@@ -110,8 +110,10 @@ final class MakeFixture {
             fillGrown();
             tarn("export", "ingested", "ingested.backup");
         }
-        if (format >= 5) {
+        if (format == 5) {
             fillRewound();
+        }
+        if (format >= 5) {
             fillRestored();
             fillPatchedBackup();
             fillRewritten();
