@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * the query's id and of the offsets that Spark wrote down for it.
  *
  * <p>BATCH-rows-NAME says that the folder tarn-rows/BATCH-NAME has the whole {@link StoredBatch}. It comes before the
- * round. Releases before 0.4.0 had neither, and noted each {@link Attempt} as BATCH-FROM-UNTIL.
+ * round. Releases before 0.4.0 had neither, and noted each attempt to write as BATCH-FROM-UNTIL.
  */
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
@@ -61,7 +61,8 @@ final class BatchNotes {
         /** The plan's is last, or those that outlived it would seem to be of an earlier release. */
         final List<Path> paths = new ArrayList<>();
 
-        final List<Attempt> attempts = new ArrayList<>();
+        /** When each ended, on the log's clock. */
+        final List<Long> attempts = new ArrayList<>();
 
         @Nullable
         String plan;
@@ -102,7 +103,7 @@ final class BatchNotes {
         /** Whether the writes include this batch and all before it. */
         boolean isAmong(SavedWrites writes) {
             long lastAttemptMs =
-                    attempts.stream().mapToLong(Attempt::untilMs).max().orElse(Long.MAX_VALUE);
+                    attempts.stream().mapToLong(Long::longValue).max().orElse(Long.MAX_VALUE);
             return !wentElsewhere(writes.getDatasetId()) && Math.min(savedByMs, lastAttemptMs) < writes.getBeforeMs();
         }
     }
@@ -149,10 +150,16 @@ final class BatchNotes {
         return own.saved;
     }
 
-    /** When an earlier release may have sent some of the batch's rows. Null if none has. */
-    @Nullable
-    Attempt oldAttempts() {
-        return own.attempts.stream().reduce(Attempt::span).orElse(null);
+    /** Throws if a release without marks may have sent some of the batch's rows. */
+    void requireNoOldAttempt() {
+        if (!own.attempts.isEmpty()) {
+            require(
+                    Check.UNFINISHED_BATCH,
+                    incident(own.attempts.size()),
+                    "A release before 0.4.0 stopped within batch " + batch + " of " + checkpoint
+                            + ", and any part of it may be saved. To write all of it again, though its additions and"
+                            + " appends may count twice, add ");
+        }
     }
 
     /** The folder of the batch's rows. Null until they are stored. */
@@ -226,12 +233,6 @@ final class BatchNotes {
                 files.delete(rows.getPath(), true);
             }
         }
-    }
-
-    /** Null if a release before 0.3.0 began the batch. */
-    @Nullable
-    String plan() {
-        return own.plan;
     }
 
     /**
@@ -486,7 +487,7 @@ final class BatchNotes {
             if (note.group(2) != null) {
                 noted.plan = note.group(2);
             } else if (note.group(3) != null) {
-                noted.attempts.add(new Attempt(Long.parseLong(note.group(3)), Long.parseLong(note.group(4))));
+                noted.attempts.add(Long.parseLong(note.group(4)));
             } else if (note.group("to") != null) {
                 noted.datasets.add(HexFormat.fromHexDigitsToLong(note.group("to")));
             } else if (note.group("rows") != null) {

@@ -88,13 +88,12 @@ final class StreamSink implements Sink {
                 folder = null;
             }
             StructType columns = folder == null ? batch.schema() : new StoredBatch(spark, hadoop, folder).columns();
-            String plan = notes.plan();
-            String name = plan != null ? plan : query + "/" + batchId;
             dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
             notes.feed(dataset.getId(), Restore.of(dataset));
+            notes.requireNoOldAttempt();
             ClusterState state =
                     patiently(target, client -> Sendable.neededOf(client.admin().state(), target.dataset()));
-            StreamRows rows = new StreamRows(forTasks(dataset), state, rules, columns, name, plan == null);
+            StreamRows rows = new StreamRows(forTasks(dataset), state, rules, columns);
             if (entries == null) {
                 entries = store(batch, hadoop, rows, notes);
             } else {
@@ -120,23 +119,9 @@ final class StreamSink implements Sink {
 
     private JavaRDD<Row> store(Dataset<Row> batch, Configuration hadoop, StreamRows rows, BatchNotes notes)
             throws IOException {
-        // A release that stored no batch may have sent some of this one.
-        boolean begun = notes.oldAttempts() != null;
-        String incident = Check.tag(rows.dataset().getId());
-        if (!begun) {
-            IdRules.of(rows.dataset(), rules).requireSafe();
-        } else if (rules.merges()
-                && !confirmed.has(Check.UNFINISHED_BATCH, incident)
-                && !batch.queryExecution().analyzed().deterministic()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "An earlier release stopped within a batch of " + checkpoint + ", and the query has an expression"
-                            + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
-                            + " count twice. To accept that, add " + Check.UNFINISHED_BATCH.sparkOption(incident));
-        }
-
-        Path folder = notes.storeRows(path ->
-                new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, task -> rows.entries(task, begun)));
+        IdRules.of(rows.dataset(), rules).requireSafe();
+        Path folder = notes.storeRows(
+                path -> new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, rows::entries));
         return new StoredBatch(batch.sparkSession(), hadoop, folder)
                 .entries()
                 .orElseThrow(
@@ -174,8 +159,7 @@ final class StreamSink implements Sink {
         do {
             FeedEpoch opened = open(rows, feedName, notes);
             Round noted = notes.round(opened, () -> ownRound(rows, opened));
-            sorted.foreachPartition(
-                    new StreamTask(target, rows, noted, opened.generation(), batch, notes.oldAttempts(), confirmed));
+            sorted.foreachPartition(new StreamTask(target, rows, noted, opened.generation(), batch));
             feed = opened;
             // No write counts after one that the log has lost.
         } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BatchNotesTest {
-    private static final Attempt EARLY = new Attempt(980_000, 1_240_000);
-    private static final Attempt LATE = new Attempt(1_980_000, 2_240_000);
+    private static final long EARLY_MS = 1_240_000;
+    private static final long LATE_MS = 2_240_000;
     private static final FeedEpoch FEED = new FeedEpoch(0, Feed.getDefaultInstance(), 0);
     private static final long OLD = -1;
     private static final long NEW = 2;
@@ -71,12 +71,12 @@ class BatchNotesTest {
     void notesThatNameNoDatasetAreNotTrustedAfterARestore() throws IOException {
         plan(0, "monday");
         Path folder = Files.createDirectory(checkpoint.resolve("tarn-1"));
-        Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
-        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup(OLD, LATE.untilMs())))
+        Files.createFile(folder.resolve("0-980000-" + EARLY_MS));
+        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup(OLD, LATE_MS)))
                 .hasMessageContaining("within batch 0");
         Files.createFile(folder.resolve("0-saved"));
         plan(1, "tuesday");
-        assertMayLackBatches(backup(OLD, LATE.untilMs()));
+        assertMayLackBatches(backup(OLD, LATE_MS));
         open("query", 1, false).feed(NEW, NOT_RESTORED);
     }
 
@@ -103,11 +103,10 @@ class BatchNotesTest {
     void takesTheNotesOfEarlierReleasesAsTheyAre() throws IOException {
         plan(0, "monday");
         Path folder = Files.createDirectory(checkpoint.resolve("tarn-1"));
-        Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
+        Files.createFile(folder.resolve("0-980000-" + EARLY_MS));
         BatchNotes notes = open("query", 0, false);
-        assertThat(notes.plan()).isNull();
         notes.feed(NEW, NOT_RESTORED);
-        assertThat(notes.oldAttempts()).isEqualTo(EARLY);
+        assertThatThrownBy(notes::requireNoOldAttempt).hasMessageContaining("confirm=unfinished-batch@");
         notes.markSaved();
         assertThat(open("query", 0, false).saved()).isTrue();
     }
@@ -116,7 +115,7 @@ class BatchNotesTest {
     void aRestoredDatasetGetsNoAdditionsOfAnOpenBatchUnasked() throws IOException {
         plan(0, "monday");
         attempt(0, OLD);
-        Restore backup = backup(OLD, LATE.untilMs());
+        Restore backup = backup(OLD, LATE_MS);
         assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup)).hasMessageContaining("within batch 0");
 
         open("query", 0, true).feed(NEW, backup);
@@ -132,7 +131,7 @@ class BatchNotesTest {
         BatchNotes first = open("query", 0, false);
         first.markSaved();
         plan(1, "tuesday");
-        assertMayLackBatches(backup(OLD, EARLY.untilMs()));
+        assertMayLackBatches(backup(OLD, EARLY_MS));
         first.savedBy(1_001_000);
         assertMayLackBatches(backup(OLD, 1_001_000));
         assertMayLackBatches(backup(3, 1_002_000));

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
-import dev.tarn.client.Cut;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
@@ -79,15 +78,15 @@ class SparkStreamIT {
     }
 
     @Test
-    void aBatchThatAnEarlierReleasePartlySavedCountsOnceThoughItsRowsComeInOtherTasksAndOrder() throws Exception {
+    void aBatchThatAnEarlyReleaseLeftUnfinishedIsSentOnlyIfThatIsConfirmed() throws Exception {
         create("stream-retry");
         arrive(3_000);
-        noteOldAttempt(0);
-        run(adding(events().filter("recent % 3 = 0")));
-        assertViews(500, 500);
-
-        forgetBatch(0);
-        run(adding(events().repartition(3)));
+        noteOldAttempt();
+        String refusal = assertThatThrownBy(() -> run(adding(events())))
+                .hasMessageContaining("confirm=unfinished-batch@")
+                .actual()
+                .getMessage();
+        run(adding(events()).option("confirm", refusal.replaceAll("(?s).*confirm=(unfinished-batch@\\w+).*", "$1")));
         assertViews(1_500, 1_500);
 
         // Equal rows of a later batch are new events.
@@ -121,27 +120,6 @@ class SparkStreamIT {
 
         assertViews(50, 50);
         assertThat(dir.resolve("checkpoint/tarn-rows")).isEmptyDirectory();
-
-        // As a release that stored no batch would have left it.
-        forgetBatch(0);
-        assertThatThrownBy(() -> run(writer(events().withColumn("recent", expr("cast(rand() * 1e9 as long)")))
-                        .options(options)))
-                .hasMessageContaining("isn't deterministic");
-    }
-
-    @Test
-    void aBatchOlderThanTheIdsIsLookedUpInTheLog() throws Exception {
-        create("stream-late");
-        arrive(3_000);
-        noteOldAttempt(3_600_000);
-        run(adding(events().filter("recent < 2990")));
-        forgetBatch(0);
-        long before = streamLength();
-
-        run(adding(events()));
-
-        assertViews(1_500, 1_500);
-        assertThat(streamLength() - before).as("ten writes and some heartbeats").isLessThan(1_000);
     }
 
     @Test
@@ -463,36 +441,18 @@ class SparkStreamIT {
         Files.write(Files.createTempFile(Files.createDirectories(dir.resolve("events")), "part", ".csv"), lines);
     }
 
-    /** Leaves the checkpoint as a driver of release 0.3.0 does that dies in the middle of the batch. */
-    private void forgetBatch(int batch) throws IOException {
-        uncommit(batch);
-        Files.delete(dir.resolve("checkpoint/tarn-1/" + batch + "-saved"));
-        try (var rounds = Files.newDirectoryStream(dir.resolve("checkpoint/tarn-1"), batch + "-round-*")) {
-            for (Path round : rounds) {
-                Files.delete(round);
-            }
-        }
-        noteOldAttempt(0);
-    }
-
-    /** The first batch is then sent under the ids of release 0.3.0. */
-    private void noteOldAttempt(long ageMs) throws IOException {
+    /** As release 0.3.0 left the checkpoint when it stopped within the first batch. */
+    private void noteOldAttempt() throws IOException {
         // A dataset without any write can't be the one that was fed.
         cluster.runWithInput("{\"id\":9}", "write", name, "-", "--delete");
         long nowMs = System.currentTimeMillis();
-        Files.createFile(Files.createDirectories(dir.resolve("checkpoint/tarn-1"))
-                .resolve("0-" + (nowMs - ageMs) + "-" + nowMs));
+        Files.createFile(
+                Files.createDirectories(dir.resolve("checkpoint/tarn-1")).resolve("0-" + nowMs + "-" + nowMs));
     }
 
     private void uncommit(int batch) throws IOException {
         Files.delete(dir.resolve("checkpoint/commits/" + batch));
         Files.deleteIfExists(dir.resolve("checkpoint/commits/." + batch + ".crc"));
-    }
-
-    private long streamLength() {
-        return Cut.parse(cluster.tarn("cut", name).get("cut").asText()).offsets().stream()
-                .mapToLong(offset -> offset)
-                .sum();
     }
 
     /** An export shows all that was saved before it. */

@@ -33,7 +33,7 @@ class ArchitectureTest {
 
     /** The classes that give that logic its real clock, threads and sockets. */
     private static final Pattern WIRING = Pattern.compile(
-            ".*\\.(\\w+Node|Threads|EmbeddedReader|TarnClient|ReadService|CountedWrites|Resender|StreamScan|HiddenWrites|LogClock)(\\$.*)?");
+            ".*\\.(\\w+Node|Threads|EmbeddedReader|TarnClient|ReadService|Resender|StreamScan|HiddenWrites|LogClock)(\\$.*)?");
 
     private static final Pattern NONDETERMINISTIC = Pattern.compile(String.join(
             "|",

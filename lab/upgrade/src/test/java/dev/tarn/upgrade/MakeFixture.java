@@ -277,7 +277,12 @@ final class MakeFixture {
     private void fillRestored() throws Exception {
         create("counted", "--partitions=2");
         tarn("push", "counted", datasets.fourKeys(1));
-        tarn("write", "counted", datasets.fourKeys(10), "--add=n");
+        String ten = datasets.fourKeys(10);
+        if (format == 5) {
+            tarn("write", "counted", ten, "--add=n");
+        } else {
+            tarn("write", "counted", ten, "--add=n", "--feed=first", "--run=1");
+        }
         datasets.write("counted", Datasets.THOUSAND);
         tarn("export", "counted", "counted.backup");
         tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");

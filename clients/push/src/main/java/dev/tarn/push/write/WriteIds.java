@@ -5,24 +5,16 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change.Kind;
-import java.util.regex.Pattern;
 
 /**
  * Names the writes of a row. A row has at most one of each kind, so the kind tells them apart. Their places would not
  * do: a column that joins the schema can put a set before the others.
  */
-public final class WriteIds {
+final class WriteIds {
     /** Comes before the kind, and is doubled where a user's id has it, so that no other id gives the same text. */
     private static final String MARK = "\u001f";
 
-    private static final Pattern MARKED = Pattern.compile(MARK + "(?:(" + MARK + ")|.)");
-
     private WriteIds() {}
-
-    /** For a row that its loader names, in a form that ends with a number. */
-    public static String of(String row, Change change) {
-        return row + letter(change.kind());
-    }
 
     /** The write that the rules are about keeps the user's id as it is, so that it repeats one from any client. */
     static String ofUser(String id, Change change, WriteRules rules) {
@@ -38,15 +30,6 @@ public final class WriteIds {
             throw new TarnException(ErrorCode.INVALID, "the id has half of a surrogate pair", e);
         }
         return own;
-    }
-
-    /**
-     * The id that releases before 0.3.0 gave the write at this place of its row. A batch that they left unfinished must
-     * be sent again under those.
-     */
-    public static String byPlace(String row, Change change, int place) {
-        String id = change.id();
-        return id == null ? row + "-" + place : MARKED.matcher(id).replaceAll("$1") + (place == 0 ? "" : "/" + place);
     }
 
     private static char letter(Kind kind) {

@@ -60,7 +60,6 @@ public record WriteRules(
 
     public WriteRules withLabel(@Nullable String label) {
         require(label == null || !label.isEmpty(), "A label can't be empty");
-        // A rerun looks its ids up in the log, and would take another label's for its own.
         require(label == null || id == null, "--label doesn't go with --id. Send such writes through a client or HTTP");
         return new WriteRules(mode, add, append, keepLast, at, id, deleteIf, label, assumesUtc);
     }

@@ -12,7 +12,6 @@ import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,14 +44,6 @@ class RowWritesTest {
         assertThat(after).hasSize(3);
         assertThat(after.stream().skip(1).map(Change::id))
                 .containsExactlyElementsOf(before.stream().map(Change::id).toList());
-    }
-
-    @Test
-    void givesTheIdsOfEarlierReleasesForTheirUnfinishedBatches() {
-        List<Change> changes = new RowWrites(dataset("", FIELDS), EVENTS).of(event("a\\u001fl"));
-        assertThat(IntStream.range(0, 2).mapToObj(place -> WriteIds.byPlace("row", changes.get(place), place)))
-                .containsExactly("a\u001fl", "a\u001fl/1");
-        assertThat(WriteIds.byPlace("row", Change.delete(new byte[1]), 0)).isEqualTo("row-0");
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Signals;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -299,24 +300,20 @@ class MergingFeedsIT {
     }
 
     @Test
-    void anEarlierReleasesBatchIsLookedUpInTheLog() throws Exception {
+    void aBatchThatAnEarlyReleaseLeftUnfinishedIsSentOnlyIfThatIsConfirmed() throws Exception {
         create("merge-look-back");
         send(1, "{'views':1}");
         send(2, "{'views':10}");
         noteOldBatch(2);
-        cluster.tarn(ingest("--add", "views", "--once"));
-        send(1, "{'views':100}");
+        String[] ingest = ingest("--add", "views", "--once");
 
-        // As a run leaves it that took all three messages long ago, and died after saving two.
-        noteOldBatch(3);
-        assertThat(cluster.tarn(ingest("--add", "views", "--once"))
-                        .get("writes")
-                        .asInt())
-                .isEqualTo(1);
-        assertRows("{'id':1,'views':101,'recent':null,'seen':null}", "{'id':2,'views':10,'recent':null,'seen':null}");
+        assertThat(cluster.run(ingest).stderr()).contains("--confirm=unfinished-batch@");
+        assertRows();
+        Advice.follow(cluster, ingest);
+        assertRows("{'id':1,'views':1,'recent':null,'seen':null}", "{'id':2,'views':10,'recent':null,'seen':null}");
     }
 
-    /** The messages below the end are then sent under the ids of release 0.3.0. */
+    /** As release 0.3.0 left the group when it stopped within a batch. */
     private void noteOldBatch(long end) throws Exception {
         long nowMs = System.currentTimeMillis();
         String topic = kafka.describeTopics(List.of(name))

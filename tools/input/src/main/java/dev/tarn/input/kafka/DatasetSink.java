@@ -23,7 +23,6 @@ import dev.tarn.push.feed.Marker;
 import dev.tarn.push.feed.Replays;
 import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.Change;
-import dev.tarn.push.write.CountedWrites;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.Sendable;
 import java.time.Duration;
@@ -35,7 +34,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -47,8 +45,6 @@ import org.slf4j.LoggerFactory;
 final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
-
-    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
 
     private final TarnClient client;
     private final Ingest.Options options;
@@ -207,11 +203,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     @Override
-    public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
-        topic.forEach(source, from, to, reader);
-    }
-
-    @Override
     public List<Long> peek(
             List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
         return topic.readAll(from, to, message -> reader.test(message, screen.peek(message)));
@@ -220,13 +211,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public List<Long> offsetsAt(long timeMs, int partitions) {
         return topic.offsetsAt(timeMs, partitions);
-    }
-
-    @Override
-    public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
-        time.waitUntil(batch.untilMs() + BROKER_CLOCK_SLACK_MS);
-        return Resender.patiently(() ->
-                CountedWrites.find(client, dataset(), changes, batch.fromMs(), batch.untilMs(), options.confirmed()));
     }
 
     /** Begins an epoch at these offsets, unless one has begun there. */

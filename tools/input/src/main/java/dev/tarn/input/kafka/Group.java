@@ -92,9 +92,9 @@ final class Group {
     OffsetAndMetadata offset(PartitionProgress progress) {
         OffsetAndMetadata position = progress.saved();
         Note note = new Note(
-                new Origin(ends, growth.noted(), growth.isDoubted(), progress.pass(), progress.wroteMs()),
+                new Origin(ends, growth.noted(), growth.isDoubted(), progress.wroteMs()),
                 progress.caughtUpMs(),
-                progress.oldBatch(),
+                null,
                 progress.round());
         return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
     }
@@ -175,6 +175,17 @@ final class Group {
             if (end < start.note.sentTo()) {
                 throw truncated(source, end);
             }
+        }
+        Note.Intent old = start.note.intent();
+        if (old != null && start.position.offset() < old.end()) {
+            checks.incidents.stopAt(Check.UNFINISHED_BATCH, ends).ifPresent(option -> {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A release before 0.4.0 stopped within a batch of " + source + ", from offset "
+                                + start.position.offset() + " to " + old.end()
+                                + ", and any part of it may be saved. To write all such batches again, though their"
+                                + " additions and appends may count twice, add " + option);
+            });
         }
     }
 

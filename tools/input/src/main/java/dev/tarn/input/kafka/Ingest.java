@@ -219,14 +219,7 @@ public final class Ingest {
                 consumer,
                 new Group(consumer, options.topic, ends, growth, rounds, checks),
                 growth,
-                new TopicFeed.Settings(
-                        options.topic,
-                        topic.sourceName(),
-                        topic.feedName(),
-                        dataset.getSpec(),
-                        options.rules,
-                        sink.epoch(),
-                        BATCH_BYTES),
+                new TopicFeed.Settings(options.topic, dataset.getSpec(), options.rules, sink.epoch(), BATCH_BYTES),
                 sink);
     }
 

@@ -1,7 +1,6 @@
 package dev.tarn.input.kafka;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
@@ -31,12 +30,5 @@ final class LogTime {
             sinceAsked.reset().start();
         }
         return askedMs + sinceAsked.elapsed().toMillis();
-    }
-
-    void waitUntil(long timeMs) {
-        for (long nowMs = nowMs(); nowMs < timeMs; nowMs = nowMs()) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(timeMs - nowMs));
-            sinceAsked.reset();
-        }
     }
 }

@@ -41,10 +41,9 @@ record Note(
     /**
      * @param partitions for how many the messages from the offset on were produced; see {@link Growth}
      * @param moved whether the feed has stopped at a key in two partitions
-     * @param pass starts the ids of an {@link OldBatch}
      * @param wroteMs when the group last saved a batch with messages of the partition; 0 if never
      */
-    record Origin(Ends ends, int partitions, boolean moved, long pass, long wroteMs) {}
+    record Origin(Ends ends, int partitions, boolean moved, long wroteMs) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
     record Intent(long end, long fromMs, long untilMs) {}
@@ -91,7 +90,6 @@ record Note(
                                 new Ends(parts.group(1), id(parts, 2), parts.group(3)),
                                 (int) number(parts, 4),
                                 parts.group(5) != null,
-                                id(parts, 6),
                                 parts.group(7) == null ? 0 : number(parts, 7)),
                 number(parts, 8),
                 parts.group(9) == null ? null : new Intent(number(parts, 9), number(parts, 10), number(parts, 11)),
@@ -126,7 +124,7 @@ record Note(
                         ? "tarn-2"
                         : "tarn-4 dataset " + origin.ends.dataset + " " + text(origin.ends.datasetId) + " topic "
                                 + origin.ends.topicId + " of " + origin.partitions + (origin.moved ? " moved" : "")
-                                + " pass " + text(origin.pass)
+                                + " pass 0"
                                 + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs))
                 + " caught up " + caughtUpMs
                 + (intent == null

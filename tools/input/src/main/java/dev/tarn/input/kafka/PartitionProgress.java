@@ -21,8 +21,6 @@ final class PartitionProgress {
     private long caughtUpMs;
     private @Nullable End goal;
 
-    private final long pass;
-    private final Note.@Nullable Intent oldBatch;
     private Note.Round round;
     private long wroteMs;
     private OffsetAndMetadata read;
@@ -34,8 +32,6 @@ final class PartitionProgress {
         read = start.position();
         saved = read;
         caughtUpMs = note.caughtUpMs() > 0 ? note.caughtUpMs() : coveredUntilMs;
-        pass = note.origin() == null ? OldBatch.NO_PASS : note.origin().pass();
-        oldBatch = note.intent();
         round = Objects.requireNonNull(note.round());
         wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
     }
@@ -55,14 +51,6 @@ final class PartitionProgress {
     /** All that was read is about to be sent. */
     void sending() {
         round = round.sendingTo(read.offset());
-    }
-
-    Note.@Nullable Intent oldBatch() {
-        return oldBatch != null && saved.offset() < oldBatch.end() ? oldBatch : null;
-    }
-
-    long pass() {
-        return pass;
     }
 
     /** The position after all that was polled, with the leader's epoch before it. */

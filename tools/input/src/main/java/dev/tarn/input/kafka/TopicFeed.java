@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
-import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -63,13 +61,6 @@ final class TopicFeed {
         /** Tries to move these sources' marks up in the partitions that their last writes didn't go to. */
         void passMarks(Collection<Marker> sources);
 
-        /** Shows a stretch of the topic, apart from the group. */
-        void read(
-                TopicPartition source,
-                long from,
-                long to,
-                java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> reader);
-
         /** As {@link Backlog.Reader#read}. A message that doesn't fit has no writes. */
         List<Long> peek(
                 List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader);
@@ -80,9 +71,6 @@ final class TopicFeed {
         /** See {@link Backlog.Reader#keysNameRows}. */
         boolean keysNameRows();
 
-        /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
-        Predicate<Change> counted(List<Change> changes, Intent batch);
-
         /** See {@link Compaction#coveredUntilMs}. */
         long coveredUntilMs(boolean chosen);
 
@@ -92,19 +80,8 @@ final class TopicFeed {
         long nowMs();
     }
 
-    /**
-     * @param source differs from that of any other topic
-     * @param name differs from that of any other feed of the dataset
-     * @param batchBytes it polls until a batch has about so many
-     */
-    record Settings(
-            String topic,
-            String source,
-            String name,
-            DatasetSpec dataset,
-            WriteRules rules,
-            FeedEpoch epoch,
-            long batchBytes) {
+    /** @param batchBytes it polls until a batch has about so many */
+    record Settings(String topic, DatasetSpec dataset, WriteRules rules, FeedEpoch epoch, long batchBytes) {
         boolean ordered() {
             return !dataset.getOrderBy().isEmpty();
         }
@@ -123,8 +100,6 @@ final class TopicFeed {
     private final Map<TopicPartition, PartitionProgress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
     private final Map<TopicPartition, Sender> senders = new HashMap<>();
-    /** By offset, the writes of an {@link OldBatch} that have yet to count. */
-    private final Map<TopicPartition, ListMultimap<Long, Change>> inherited = new HashMap<>();
     /** Partitions whose round the group doesn't know yet. A mark of it would silence the round that the group settles on. */
     private final Set<TopicPartition> unannounced = new HashSet<>();
     /** Partitions that aren't read on, as their next message waits for a {@link Growth} or was refused. */
@@ -265,12 +240,9 @@ final class TopicFeed {
         }
         PartitionProgress progress = progress(source);
         Sender sender = requireNonNull(senders.get(source));
-        Intent old = progress.oldBatch();
         List<Change> changes;
         try {
-            changes = old != null && message.offset() < old.end()
-                    ? requireNonNull(inherited.get(source)).get(message.offset())
-                    : decode(message, sender.ids);
+            changes = decode(message, sender.ids);
         } catch (TarnException e) {
             refusal = refusal == null ? e : refusal;
             hold(source);
@@ -349,10 +321,7 @@ final class TopicFeed {
 
     /** Between two batches. */
     private void stopIfRefused() {
-        // The way on may change the options, and with them an old batch's ids.
-        if (refusal == null
-                || assigned.keySet().stream()
-                        .anyMatch(source -> progress(source).oldBatch() != null && !held.contains(source))) {
+        if (refusal == null) {
             return;
         }
         if (refusal.getCause() instanceof Growth.MovedKey) {
@@ -409,25 +378,8 @@ final class TopicFeed {
         });
         unpassed = !assigned.isEmpty();
         passedMs = 0;
-        assigned.forEach(this::inherit);
         passSwitches();
         arrived = null;
-    }
-
-    private void inherit(TopicPartition source, PartitionProgress progress) {
-        Intent intent = progress.oldBatch();
-        if (intent == null) {
-            return;
-        }
-        OldBatch old = new OldBatch(settings, progress.pass());
-        try {
-            sink.read(
-                    source, progress.saved().offset(), intent.end(), message -> old.add(message, sink.decode(message)));
-        } catch (TarnException e) {
-            throw stopped(
-                    e, "It lies in a batch that an earlier run left unfinished, and any part of that may be saved");
-        }
-        inherited.put(source, old.without(sink.counted(old.changes(), intent)));
     }
 
     private void save() {
@@ -526,7 +478,7 @@ final class TopicFeed {
 
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
-            List.of(assigned, senders, inherited, saved).forEach(Map::clear);
+            List.of(assigned, senders, saved).forEach(Map::clear);
             unannounced.clear();
             unpassed = false;
             held.clear();

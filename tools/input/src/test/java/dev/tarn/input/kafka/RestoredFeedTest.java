@@ -68,7 +68,7 @@ class RestoredFeedTest {
                 .setBackupIndex(0)
                 .build();
         Note note = new Note(
-                new Note.Origin(ENDS, 1, false, 0, 1),
+                new Note.Origin(ENDS, 1, false, 1),
                 0,
                 null,
                 new Note.Round(notedIndex, epoch, 0, round, start, start + 1));

@@ -1,6 +1,5 @@
 package dev.tarn.input.kafka;
 
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,8 +38,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -53,6 +50,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Crashes the feed between any two of its actions. A message's value is its offset. */
 class TopicFeedTest {
@@ -143,14 +141,23 @@ class TopicFeedTest {
         }
     }
 
-    @Test
-    void finishesAnEarlierReleasesBatchUnderItsIdsAndRewritesItsNote() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "tarn-2",
+                "tarn-3 dataset d 1 topic id of 2 pass 7 wrote 5 replaying to 90 since 7 after 6",
+            })
+    void aBatchThatAnEarlyReleaseLeftUnfinishedStopsTheFeedUntilThatIsConfirmed(String origin) {
         Counters world = new Counters(1, true, true);
-        PARTITIONS.forEach(source -> world.commits.put(
-                source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
+        world.commitAll(origin + " caught up 0 writing to 50 from 900000 until 920000");
+        world.given = IncidentsTest.advisedBy(assertThatThrownBy(world::run)
+                .hasMessageContainingAll("from offset 0 to 50", "--confirm=unfinished-batch@")
+                .actual()
+                .getMessage());
+        assertThat(world.log).isEmpty();
+
         assertThat(world.endsRight()).isTrue();
-        assertThat(world.log).extracting(Change::id).contains("feed-0-49-0").doesNotContain("feed-0-299-0");
-        assertThat(world.commits.values()).allMatch(commit -> commit.metadata().startsWith("tarn-4 dataset d "));
+        assertThat(world.commits.values()).noneMatch(commit -> commit.metadata().contains("writing to"));
     }
 
     @Test
@@ -174,17 +181,6 @@ class TopicFeedTest {
         world.ordered = true;
         assertThatThrownBy(world::run).hasMessageContainingAll("offset 1", "tombstones");
         assertThat(world.ids).isNotEmpty().isSubsetOf("0/0", "1/0");
-    }
-
-    @Test
-    void aBatchThatTheLastReleaseLeftUnfinishedKeepsItsIdsAndTheFeedThenStops() {
-        Events world = new Events();
-        world.rules = withIds(List.of("n"));
-        world.commitAll("tarn-3 dataset d 1 topic id of 2 pass 7 wrote 5 replaying to 90 since 7 after 6 caught up 0"
-                + " writing to 50 from 900000 until 920000");
-        world.tombstones = Set.of(1L, 50L);
-        assertThatThrownBy(world::run).hasMessageContainingAll("offset 50", "tombstones", "{0=50, 1=50}");
-        assertThat(world.ids).hasSize(100).contains("0/0", "source-0-1-0w", "1/49");
     }
 
     @Test
@@ -406,20 +402,9 @@ class TopicFeedTest {
         assertThat(group.hasReached(ends)).isTrue();
     }
 
-    @Test
-    void aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut() {
-        Events world = new Events();
-        PARTITIONS.forEach(source -> world.commits.put(
-                source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
-        world.rules = withIds(List.of());
-        world.run();
-        assertThat(world.ids).contains("feed-0-1-0", "0/2").doesNotContain("0/0");
-    }
-
     /** Each partition has one key, and rows with ids. Its second message is a tombstone. */
     private static class Events extends World {
         final Set<String> ids = new HashSet<>();
-        Set<Long> tombstones = Set.of(1L);
 
         Events() {
             super(1, true, true);
@@ -429,7 +414,7 @@ class TopicFeedTest {
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
             byte[] key = {(byte) message.partition()};
             return List.of(
-                    tombstones.contains(message.offset())
+                    message.offset() == 1
                             ? Change.delete(key)
                             : Change.put(key, message.value()).withId(message.partition() + "/" + message.offset()));
         }
@@ -583,6 +568,7 @@ class TopicFeedTest {
         WriteRules rules = WriteRules.WHOLE_ROWS;
         boolean ordered;
 
+        Confirmed given = Confirmed.NONE;
         boolean confirmed;
         int partitions = PARTITIONS.size();
         List<Ingest.Switch> grownAt = List.of();
@@ -625,7 +611,7 @@ class TopicFeedTest {
                     new Note.Ends("d", 1, "id"),
                     growth,
                     new Rounds(this, false),
-                    new Group.Checks(() -> partitions, _ -> true, IncidentsTest.of(Confirmed.NONE), none));
+                    new Group.Checks(() -> partitions, _ -> true, IncidentsTest.of(given), none));
         }
 
         /** Each poll makes a batch. */
@@ -635,13 +621,7 @@ class TopicFeedTest {
                     group,
                     growth,
                     new TopicFeed.Settings(
-                            "t",
-                            "source",
-                            "feed",
-                            SPEC.toBuilder().setOrderBy(ordered ? "t" : "").build(),
-                            rules,
-                            epoch(),
-                            0),
+                            "t", SPEC.toBuilder().setOrderBy(ordered ? "t" : "").build(), rules, epoch(), 0),
                     this);
         }
 
@@ -674,17 +654,6 @@ class TopicFeedTest {
         @Override
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
             return List.of(Change.put(message.key(), message.value()));
-        }
-
-        @Override
-        public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
-            Set<String> ids = log.stream().map(Change::id).collect(toSet());
-            return change -> ids.contains(change.id());
-        }
-
-        @Override
-        public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
-            LongStream.range(from, to).forEach(offset -> reader.accept(message(source, offset)));
         }
 
         @Override
