@@ -14,4 +14,6 @@
 
 **Test.** `OutagesIT.anOrderedDatasetsFirstPlainPutNeedsNoController`, which was an expected failure.
 
-`WriteStallTest.aPutBesideATopicThatWasTheOnlyWriterNeedsNoController` is the expected failure for that one case.
+## The cure in 0.6.0
+
+Nothing records a topic as the only writer any more (`../tombstones.md`), so that case is gone too. `WriteStallTest.aPutBesideATopicThatWasTheOnlyWriterNeedsNoController` was its expected failure, and passes.

@@ -14,6 +14,10 @@
 
 **Test.** `UnnamedInputsIT.inputsThatCameAndWentWhileABackupWasMadeAreCompletedAfterItsRestore`, which failed before the fix.
 
-**Open.** `FeedRewindTest.anyNumberOfInputsMayPassDuringABackup` shows the limit, and is expected to fail. Past it the restore loses no row of the backup, and says that it took no feed back.
-No restore can lift the limit altogether. A place remembers its last 250 inputs, so past about 2,000 the backup no longer says which inputs passed. Below that, each needs one of a dataset's 256 feeds.
-The cure is a backup whose partitions are all saved at one moment, as for H1275, and was not tried.
+**What stayed open in 0.5.0.** Each passing input needed one of a dataset's 256 feeds, so past about 120 the restore took no feed back.
+
+## The cure in 0.6.0
+
+`PassingInputs` is deleted. All runs of a feed share one epoch, and the run's number leads each mark, so any number may pass (`../numbered-runs.md`).
+
+**Test.** `BackupRunsTest.anyNumberOfRunsMayPassDuringABackup` and `NumberedRunsIT.runsThatPassedWhileABackupWasMadeAreCompletedAfterItsRestore`.

@@ -25,7 +25,7 @@
 
 `LateTombstonesIT.aTombstoneJustAfterAPutOfTheLastReleaseStopsARunningFeed` tests the seconds after a put of 0.4.0.
 
-**Open.** The very first put of another writer, of any release, can still land between that check and the tombstone's append. It is lost only if its row is also older than the tombstone's timestamp.
+**What stayed open in 0.5.0.** The very first put of another writer, of any release, can still land between that check and the tombstone's append. It is lost only if its row is also older than the tombstone's timestamp.
 Holding the put off at the log's leader would not help, since the tombstone is already on its way. Only the fold can tell.
 
 **The attempt.** In `trials/S612-guard-in-the-fold.patch` the feed arms a mark in the partition, another writer's put or set trips it, and a tombstone counts only while it is armed.
@@ -36,4 +36,8 @@ With it the expected failure passed once it sent such a tombstone, and so did th
 - Two groups that read one topic trip each other's guards, and would wait for ever.
 - Of the oracle's schedules only one test had finished when the time ran out. It passed.
 
-`SilentWritersTest.aTombstoneThatIsOnItsWaySparesAnotherWritersRow` is expected to fail.
+## The cure in 0.6.0
+
+The inference is deleted, and the race with it. `ingest` stops at every tombstone of an ordered dataset unless `--tombstones` says what it means (`../tombstones.md`).
+
+**Test.** `LateTombstonesIT` and `MisreadMessagesTest.anOrderedDatasetTakesATombstoneOnlyAsTheUserSays`.

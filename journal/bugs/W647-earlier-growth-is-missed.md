@@ -28,3 +28,13 @@ which it does every ten minutes and when its memory is full. Kafka keys that are
 **Cost.** Each process of such a feed reads the whole topic once more, with a new consumer for each look ahead. Topics that a usual partitioner places by their rows' keys, and additions without such keys, cost nothing.
 
 **Test.** `BacklogTest.aRunningFeedNoticesEveryRowThatMovesBeforeItsOlderMessageIsSaved` replaces `KeylessMessagesTest`, which gave the feed no topic to read.
+
+## With `--keys`
+
+**Cause.** `MessageKeys.learn` returned at once if `--keys` was given, so `Backlog` took Kafka's keys for the rows' keys. If those lay where a usual partitioner puts them, only the sample watched the rows.
+
+**Fix.** The keys are compared anyway. A mismatch makes `Backlog` read ahead by the rows' keys, and is stored with the feed. It stops no tombstone, since `--keys` is the way past a stray message.
+
+**Cost.** One more reading of each message's key, until the first mismatch.
+
+**Test.** `GrownTopicsIT.oneMovedRowIsFoundDespiteAGivenFormatOfKeys`.

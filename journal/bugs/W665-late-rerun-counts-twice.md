@@ -17,5 +17,11 @@
 **Forgotten inputs.** Each place keeps the newest file time among the inputs that it has forgotten, and files that are no newer are refused. `UnnamedInputTest.theFilesOfAForgottenInputAreRefusedByTheirAge` tests that.
 It adds up to 40 KB to the control state. A backfill of over 2,000 commands needs `--feed` or a confirmation, unless it goes in the order of the files' times.
 
-**Open.** A fresh copy of a forgotten input, or a forgotten pipe, counts again. `UnnamedInputTest.aFreshCopyOfAnInputIsKnownHoweverManyFollow` is expected to fail. Only the bytes tell such an input from a new one,
-and a state of bounded size can't tell any number of inputs from all others. Fingerprints could be kept in a topic of the log, as erasures are, which backups would then have to carry. That was not tried. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.
+**What stayed open in 0.5.0.** A fresh copy of a forgotten input, or a forgotten pipe, counted again. Only the bytes tell such an input from a new one,
+and a state of bounded size can't tell any number of inputs from all others.
+
+## The cure in 0.6.0
+
+Everything above is deleted. Rows that add or append need `--feed` and a rising `--run`, and must come from a file (`../numbered-runs.md`).
+
+**Test.** `NumberedRunsIT`, `FileRunTest`, and `trials/bugs/with_numbered_runs.py W665`.
