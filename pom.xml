@@ -66,6 +66,8 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- scripts/lint.sh compiles into another folder, while the tests run from this one. -->
     <tarn.target>target</tarn.target>
+    <!-- A module's own flags for the lint profile. -->
+    <errorprone.own/>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -404,7 +406,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone} -Xep:NullAway:WARN</arg>
+                    <arg>${errorprone} -Xep:NullAway:WARN ${errorprone.own}</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -11,6 +11,11 @@
   <artifactId>tarn-check</artifactId>
   <description>Records clients while nodes fail, and checks the record against a model of the manual</description>
 
+  <properties>
+    <!-- It is test code, so NullAway is off. It stores ordinals, and compares versions by identity. The rest are matters of style. -->
+    <errorprone.own>-Xep:NullAway:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:IdentityHashMapUsage:OFF -Xep:BadInstanceof:OFF -Xep:AssignmentExpression:OFF -Xep:StringSplitter:OFF -Xep:UnnecessaryLambda:OFF</errorprone.own>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>

@@ -107,9 +107,9 @@ public final class Check {
 
         boolean paused(History.Op op) {
             return event.path("clients").path(0).asText().equals(History.REGIONS.get(op.recorder))
-                    || op.via != History.Via.JAVA
+                    || (op.via != History.Via.JAVA
                             && nodes.contains(History.REGIONS.get(op.region) + "-gateway-1")
-                            && viaGateway(op);
+                            && viaGateway(op));
         }
     }
 
@@ -199,7 +199,7 @@ public final class Check {
                                 time(last.begun));
         String group = "%2d %s; %s".formatted(promise, kind, when);
         if (kinds.merge(group, 1, Integer::sum) <= Integer.getInteger("examples", 2)) {
-            examples.computeIfAbsent(group, unused -> new ArrayList<>())
+            examples.computeIfAbsent(group, _ -> new ArrayList<>())
                     .add("at %s, load %.0f: %s"
                             .formatted(
                                     time(at),
@@ -282,7 +282,7 @@ public final class Check {
         });
         gaps.forEach(gap -> System.out.println("The record is incomplete: " + gap));
         Map<String, List<String>> groups = new TreeMap<>();
-        figures.forEach((name, count) -> groups.computeIfAbsent(name.split(": ")[0], unused -> new ArrayList<>())
+        figures.forEach((name, count) -> groups.computeIfAbsent(name.split(": ")[0], _ -> new ArrayList<>())
                 .add("%s %,d".formatted(name.split(": ")[1], count)));
         groups.forEach((group, counts) -> System.out.println(group + ": " + String.join(", ", counts)));
         DoubleSummaryStatistics load =
@@ -309,16 +309,20 @@ public final class Check {
         return examples.isEmpty();
     }
 
+    static Check judge(Path dir) throws IOException {
+        Check check = new Check(dir, History.events(dir));
+        check.cluster();
+        for (Data.Spec spec : check.specs()) new DatasetCheck(check, spec, History.load(dir, spec)).run();
+        return check;
+    }
+
     public static void main(String[] args) throws IOException {
         // The JVM's own status would be 1, which stands for a violation.
         Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
             failure.printStackTrace();
             System.exit(2);
         });
-        Path dir = Path.of(args[0]);
-        Check check = new Check(dir, History.events(dir));
-        check.cluster();
-        for (Data.Spec spec : check.specs()) new DatasetCheck(check, spec, History.load(dir, spec)).run();
+        Check check = judge(Path.of(args[0]));
         boolean held = check.report();
         boolean noticed = args.length < 2 || Plants.allNoticed(check);
         System.exit(!held ? 1 : !noticed || !check.gaps.isEmpty() || !check.untested.isEmpty() ? 2 : 0);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.*;
 import java.nio.file.Files;
 import java.util.*;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.*;
 
@@ -126,7 +127,7 @@ final class DatasetCheck {
                     calls.change = change;
                 }
                 History.Outcome outcome = write.outcomes[i];
-                check.figure("writes: " + outcome.name().toLowerCase(), 1);
+                check.figure("writes: " + outcome.name().toLowerCase(Locale.ROOT), 1);
                 check.evidence[
                         switch (outcome) {
                             case SAVED -> 1;
@@ -197,7 +198,7 @@ final class DatasetCheck {
                 byKey.get(logged.key()).add(entry);
                 entries.add(entry);
                 if (spec.placed()) check.evidence[43]++;
-                if (placed.merge(spec.placed() ? logged.key() / 8 : logged.key(), partition, (old, unused) -> old)
+                if (placed.merge(spec.placed() ? logged.key() / 8 : logged.key(), partition, (old, _) -> old)
                         != partition) {
                     violation(43, "a key or a prefix is in two partitions", entry.sent, logged::toString);
                 }
@@ -398,10 +399,10 @@ final class DatasetCheck {
                     && pushes.get(top).get("checkpointOf").asLong() >= 0;
             long push = checkpoint ? pushes.get(top).get("over").asLong() : top;
             if (checkpoint) version.checkpointed = Math.min(version.checkpointed, Check.at(event));
-            if (version.cut != null && version.push != push
-                    || top != 0
+            if ((version.cut != null && version.push != push)
+                    || (top != 0
                             && pushes.containsKey(top)
-                            && !pushes.get(top).get("cut").equals(event.get("cut"))) {
+                            && !pushes.get(top).get("cut").equals(event.get("cut")))) {
                 violation(32, "a version has two bases or cuts", Check.at(event), event::toString);
             }
             version.push = push;
@@ -627,7 +628,7 @@ final class DatasetCheck {
                                     carry -> keys.stream()
                                             .mapToLong(key -> misses.computeIfAbsent(
                                                     List.of(key, carry.of(key)),
-                                                    unused -> misses(
+                                                    _ -> misses(
                                                             new Model(spec, base, key, byKey.get(key), carry.of(key)),
                                                             answers.getOrDefault(key, List.of()))))
                                             .sum(),
@@ -726,9 +727,9 @@ final class DatasetCheck {
         if (op.via == History.Via.SPOILT
                 || op.via == History.Via.CLOSED
                 || code.equals(History.GAVE_UP)
-                || op.via == History.Via.SEQUENCE && op.error.contains("since earlier ones failed")) code = "";
+                || (op.via == History.Via.SEQUENCE && op.error.contains("since earlier ones failed"))) code = "";
         History.Read read = op instanceof History.Read isRead ? isRead : null;
-        if (read != null) check.figure("reads: " + op.via.name().toLowerCase(), 1);
+        if (read != null) check.figure("reads: " + op.via.name().toLowerCase(Locale.ROOT), 1);
         if (!code.isEmpty())
             check.figure(
                     (read == null
@@ -742,8 +743,8 @@ final class DatasetCheck {
         for (Check.Fault candidate : check.faults) {
             if (!candidate.overlaps(op, 5 * SECOND)) continue;
             if (candidate.paused(op)) return;
-            if (read != null && !code.isEmpty() && excused(read, code, candidate)
-                    || read == null && !code.isEmpty() && !judged(op, candidate)) code = "";
+            if ((read != null && !code.isEmpty() && excused(read, code, candidate))
+                    || (read == null && !code.isEmpty() && !judged(op, candidate))) code = "";
             fault = candidate;
         }
         if (read == null && fault != null && op.ended - op.begun > SECOND) stall(op, fault);
@@ -757,7 +758,7 @@ final class DatasetCheck {
                     () -> describe(op));
         }
         // A connection that a restart broke, or that the gateway closed as idle, shows only at its next use.
-        if (code.equals("CONNECTION") && !op.error.contains("Timeout") || code.equals("NEVER_ENDED")) return;
+        if ((code.equals("CONNECTION") && !op.error.contains("Timeout")) || code.equals("NEVER_ENDED")) return;
         if (read == null && (fault == null || judged(op, fault)))
             check.evidence[53] += ((History.Write) op).outcomes.length;
         if (read != null && fault != null && fault.outage().isEmpty()) check.evidence[5]++;
@@ -775,7 +776,7 @@ final class DatasetCheck {
                 violation(
                         50, "the stream's lag grows without controllers, by " + read.via, op.begun, () -> describe(op));
         }
-        if (code.isEmpty() || read != null && (read.timeoutMs < 10_000 || read.heldPush != 0)) return;
+        if (code.isEmpty() || (read != null && (read.timeoutMs < 10_000 || read.heldPush != 0))) return;
         String kind = op.error.contains("its count isn't known")
                 ? "a saved write has no count, and fails with "
                 : read == null ? "a write fails with " : "a read fails with ";
@@ -786,8 +787,8 @@ final class DatasetCheck {
     private static boolean excused(History.Read read, String code, Check.Fault fault) {
         return fault.outage().equals("reads")
                 || fault.outage().equals("all")
-                || code.equals("SESSION_AHEAD")
-                        && (fault.outage().equals("log") || fault.has("alone") && fault.region() == read.region);
+                || (code.equals("SESSION_AHEAD")
+                        && (fault.outage().equals("log") || (fault.has("alone") && fault.region() == read.region)));
     }
 
     /** Also while the fault heals: a region's return is no excuse for the others' writes. */
@@ -821,7 +822,7 @@ final class DatasetCheck {
     // Reads against the model
 
     private Model model(Model.Base base, int key) {
-        Model[] ofBase = models.computeIfAbsent(base, unused -> new Model[spec.keys()]);
+        Model[] ofBase = models.computeIfAbsent(base, _ -> new Model[spec.keys()]);
         if (ofBase[key] != null) return ofBase[key];
         List<Model.Entry> writes = byKey.get(key);
         return ofBase[key] = new Model(
@@ -1002,7 +1003,7 @@ final class DatasetCheck {
         int key = read.keys[index];
         Model model = model(base, key);
         List<Model.Entry> writes = model.writes;
-        Floor floor = session == null ? null : session.floors.computeIfAbsent(key, unused -> new Floor());
+        Floor floor = session == null ? null : session.floors.computeIfAbsent(key, _ -> new Floor());
         int seen = floor == null ? 0 : Math.max(floor.prefix, floor.own);
         int due = due(model, read);
         int most = Model.count(writes, entry -> entry.sent <= read.ended);
@@ -1023,7 +1024,7 @@ final class DatasetCheck {
                         floor != null && floor.base == base ? floor : null,
                         read.ended);
         if (match == null) {
-            explain(read, index, base, model, floor, due, most);
+            explain(read, index, model, floor, due, most);
             return;
         }
         if (read.heldPush == 0 && owed.getOrDefault(base, Map.of()).get(key) instanceof List<Model> right)
@@ -1099,7 +1100,7 @@ final class DatasetCheck {
                         .formatted(spec.keyText(read.keys[index]), model.describe(prefix), other.describe(prefix)));
     }
 
-    private void explain(History.Read read, int index, Model.Base base, Model model, Floor floor, int due, int most) {
+    private void explain(History.Read read, int index, Model model, Floor floor, int due, int most) {
         List<Model.Entry> writes = model.writes;
         Match found = null;
         for (int prefix = Math.max(most, model.cut); found == null && prefix >= model.cut; prefix--)

@@ -76,7 +76,7 @@ public final class Recorder {
 
     public static void main(String[] args) throws Exception {
         Recorder recorder = new Recorder(Path.of(args[0]), Integer.parseInt(args[1]));
-        BufferedReader commands = new BufferedReader(new InputStreamReader(System.in));
+        BufferedReader commands = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String command; (command = commands.readLine()) != null; System.out.println("done " + command)) {
             switch (command) {
                 case "create" -> recorder.create();
@@ -231,7 +231,7 @@ public final class Recorder {
                 kind = Data.Kind.SET;
             if (kind == Data.Kind.DELETE
                     && !ids
-                    && (plain && spec.ordered() || key % 3 != region || !deleting.add(key * 8 + spec.index())))
+                    && ((plain && spec.ordered()) || key % 3 != region || !deleting.add(key * 8 + spec.index())))
                 kind = Data.Kind.PUT;
             long number = numbers.incrementAndGet() * 4 + region;
             // Some writes share an id, which makes a repeat only of those with the same key.
