@@ -10,19 +10,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs a job's process to its end. A crash or a hang becomes one more failure among its results. */
 final class Execution {
     private static final Duration TIME_TO_EXIT = Duration.ofSeconds(20);
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int LOG_TAIL_LINES = 60;
-    /** Only a shell can tell the CPU time of a process's finished children. */
-    private static final String TIMED = "\"$@\"; status=$?; times >\"$0\"; exit $status";
 
-    private static final Pattern MINUTES_AND_SECONDS = Pattern.compile("(\\d+)m(\\d+)[.,]");
-
-    record Outcome(Job job, Path log, double seconds, long cpuSeconds, List<Result> results) {
+    record Outcome(Job job, Path log, Usage usage, List<Result> results) {
         long count(Status status) {
             return results.stream().filter(result -> result.status() == status).count();
         }
@@ -32,7 +29,6 @@ final class Execution {
     private final Duration patience;
     private final Path log;
     private final Path resultsFile;
-    private final Path cpuFile;
 
     /** The job counts as hung once none of its tests has ended for as long as {@code patience}. */
     Execution(Job job, Path dir, Duration patience) {
@@ -40,17 +36,16 @@ final class Execution {
         this.patience = patience;
         this.log = dir.resolve(job.name() + ".log");
         this.resultsFile = dir.resolve(job.name() + ".tsv");
-        this.cpuFile = dir.resolve(job.name() + ".cpu");
     }
 
-    Outcome run(List<String> pinning) throws IOException, InterruptedException {
-        long start = System.nanoTime();
+    Outcome run(List<String> pinning, Consumer<Usage> eachSecond) throws IOException, InterruptedException {
         Process process = start(pinning);
-        boolean ended = awaitEnd(process);
+        Meter meter = new Meter(process.pid());
+        boolean ended = awaitEnd(process, () -> eachSecond.accept(meter.sample()));
         if (!ended) {
-            stop(process.toHandle());
+            stop(Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                    .toList());
         }
-        double seconds = (System.nanoTime() - start) / 1e9;
         List<String> lines = Files.readAllLines(resultsFile);
         List<Result> results = new ArrayList<>();
         lines.stream()
@@ -64,12 +59,11 @@ final class Execution {
         } else if (job.hasTests() && !lines.contains(Result.END)) {
             results.add(failure("It exited before its last test"));
         }
-        return new Outcome(job, log, seconds, takeCpuSeconds(), results);
+        return new Outcome(job, log, meter.usage(), results);
     }
 
-    /** Ends all that a process has started, and gives the JVMs among them time to show their threads. */
-    static void stop(ProcessHandle parent) throws InterruptedException {
-        List<ProcessHandle> all = parent.descendants().toList();
+    /** Ends the processes, and gives the JVMs among them time to show their threads. */
+    static void stop(List<ProcessHandle> all) throws InterruptedException {
         all.forEach(ProcessHandle::destroy);
         long start = System.nanoTime();
         while (all.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() - start < TIME_TO_EXIT.toNanos()) {
@@ -80,8 +74,7 @@ final class Execution {
 
     private Process start(List<String> pinning) throws IOException {
         Files.createFile(resultsFile);
-        Files.createFile(cpuFile);
-        ProcessBuilder builder = new ProcessBuilder("bash", "-c", TIMED, cpuFile.toString())
+        ProcessBuilder builder = new ProcessBuilder()
                 .directory(job.workingDir().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
@@ -98,10 +91,11 @@ final class Execution {
         return builder.start();
     }
 
-    private boolean awaitEnd(Process process) throws IOException, InterruptedException {
+    private boolean awaitEnd(Process process, Runnable eachSecond) throws IOException, InterruptedException {
         long size = 0;
         long lastProgress = System.nanoTime();
         while (!process.waitFor(Duration.ofSeconds(1))) {
+            eachSecond.run();
             if (Files.size(resultsFile) > size) {
                 size = Files.size(resultsFile);
                 lastProgress = System.nanoTime();
@@ -116,15 +110,5 @@ final class Execution {
         List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
         List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
         return new Result(Status.FAILED, 0, job.name(), cause + ". Its log ends with:\n" + String.join("\n", tail));
-    }
-
-    private long takeCpuSeconds() throws IOException {
-        String times = Files.readString(cpuFile);
-        Files.delete(cpuFile);
-        return MINUTES_AND_SECONDS
-                .matcher(times)
-                .results()
-                .mapToLong(time -> 60 * Long.parseLong(time.group(1)) + Long.parseLong(time.group(2)))
-                .sum();
     }
 }

@@ -9,22 +9,51 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Admits jobs until its cores are full. A job that wants more than there is runs alone. */
+/**
+ * Admits a job while its cores and memory fit beside those that are booked, and its cores also beside those in use at the
+ * moment. So a plan that is out of date or from a faster machine crowds no test. A job that wants more than there is runs alone.
+ */
 final class Machine {
-    /** What a job's processes take for each core of its cost. */
-    private static final double BYTES_PER_CORE = 3e9;
+    /** The rest is for the files that the jobs map, and for other programs. */
+    private static final double SHARE_OF_MEMORY = 0.75;
 
-    /** The cores that a job may run on. */
-    record Place(Cost cost, List<Integer> cores) {}
+    /** A job begins by starting JVMs. Counting on that spreads out the starts when many cores fall free at once. */
+    private static final double CORES_AT_START = 3;
+    /** The weight of the last second in a job's recent use. */
+    private static final double SMOOTHING = 0.2;
+
+    private static final int SECONDS_TO_CORRECT_A_GUESS = 45;
+
+    /** The cores that a job may run on, and how much of the machine it fills. */
+    static final class Place {
+        private final Cost cost;
+        private final List<Integer> cores;
+        private double bookedCores;
+        private long megabytes;
+        private double recentCores;
+        private double cpuSeconds;
+
+        private Place(Cost cost, List<Integer> cores) {
+            this.cost = cost;
+            this.cores = cores;
+            this.bookedCores = cost.cores();
+            this.megabytes = cost.megabytes();
+            this.recentCores = Math.max(CORES_AT_START, cost.cores());
+        }
+
+        List<Integer> cores() {
+            return cores;
+        }
+    }
 
     private final int size;
-    private final double coresWithMemory;
+    private final double megabytes;
     private final List<Integer> shared;
-    private final List<Cost> sharers = new ArrayList<>();
+    private final List<Place> running = new ArrayList<>();
 
     Machine(List<Integer> cores, double memoryBytes) {
         this.size = cores.size();
-        this.coresWithMemory = memoryBytes / BYTES_PER_CORE;
+        this.megabytes = SHARE_OF_MEMORY * memoryBytes / (1 << 20);
         this.shared = new ArrayList<>(cores);
     }
 
@@ -50,12 +79,18 @@ final class Machine {
         return cores.subList(0, count);
     }
 
-    /** Waits until one of the jobs fits, and returns the first that does. */
+    /**
+     * Waits until the first job fits, and returns it. Narrow jobs would keep a wide one waiting until the end, so none may
+     * pass it. Only an exclusive job can be passed, since it may need a machine that is much emptier.
+     */
     synchronized Job awaitRoom(List<Job> waiting) throws InterruptedException {
         while (true) {
             for (Job job : waiting) {
                 if (hasRoom(job.cost())) {
                     return job;
+                }
+                if (!job.cost().exclusive()) {
+                    break;
                 }
             }
             wait();
@@ -63,29 +98,47 @@ final class Machine {
     }
 
     synchronized Place admit(Cost cost) {
-        if (!cost.exclusive()) {
-            sharers.add(cost);
-            return new Place(cost, List.copyOf(shared));
+        Place place = new Place(cost, List.copyOf(cost.exclusive() ? shared.subList(0, ownCores(cost)) : shared));
+        if (cost.exclusive()) {
+            shared.removeAll(place.cores);
         }
-        List<Integer> own = List.copyOf(shared.subList(0, ownCores(cost)));
-        shared.removeAll(own);
-        return new Place(cost, own);
+        running.add(place);
+        return place;
     }
 
     synchronized boolean hasRoom(Cost cost) {
+        if (running.isEmpty()) {
+            return true;
+        }
+        if (running.stream().mapToLong(place -> place.megabytes).sum() + cost.megabytes() > megabytes) {
+            return false;
+        }
+        List<Place> sharers =
+                running.stream().filter(place -> !place.cost.exclusive()).toList();
         if (cost.exclusive()) {
             // A job that already runs may be on any of the shared cores.
             return sharers.isEmpty() && shared.size() >= ownCores(cost);
         }
-        double load = sharers.stream().mapToDouble(Cost::cores).sum();
-        return sharers.isEmpty() ? !shared.isEmpty() : load + cost.cores() <= Math.min(shared.size(), coresWithMemory);
+        double booked = sharers.stream().mapToDouble(place -> place.bookedCores).sum();
+        double inUse = sharers.stream().mapToDouble(place -> place.recentCores).sum();
+        return sharers.isEmpty() ? !shared.isEmpty() : Math.max(booked, inUse) + cost.cores() <= shared.size();
+    }
+
+    /** Takes what a job has used so far. Call it once a second. */
+    synchronized void observe(Place place, Usage usage) {
+        place.recentCores += SMOOTHING * (usage.cpuSeconds() - place.cpuSeconds - place.recentCores);
+        place.cpuSeconds = usage.cpuSeconds();
+        place.megabytes = Math.max(place.megabytes, usage.megabytes());
+        if (place.cost.guessed() && usage.isMeasured() && usage.seconds() >= SECONDS_TO_CORRECT_A_GUESS) {
+            place.bookedCores = Cost.of(usage, 1).cores();
+        }
+        notifyAll();
     }
 
     synchronized void release(Place place) {
-        if (place.cost().exclusive()) {
-            shared.addAll(place.cores());
-        } else {
-            sharers.remove(place.cost());
+        running.remove(place);
+        if (place.cost.exclusive()) {
+            shared.addAll(place.cores);
         }
         notifyAll();
     }

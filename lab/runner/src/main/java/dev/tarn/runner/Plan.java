@@ -2,7 +2,9 @@ package dev.tarn.runner;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
+import dev.tarn.runner.Execution.Outcome;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -14,20 +16,22 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Divides the test classes into jobs, by scripts/test-plan.txt. That file explains its columns. */
+/** Divides the test classes into jobs by scripts/test-plan.txt, which explains its columns, and books them as measured. */
 final class Plan {
     static final String FILE = "scripts/test-plan.txt";
 
-    private static final Cost UNLISTED_END_TO_END = new Cost(200, 2, false);
-    private static final Cost UNLISTED_UNIT_TESTS = new Cost(30, 1.5, false);
+    /** A new job is booked so until it has shown what it uses. */
+    private static final Usage UNMEASURED_END_TO_END = new Usage(200, 320, 3000);
 
-    private record Line(Cost cost, int parts, List<String> names) {
-        static Line parse(String text) {
-            List<String> words = List.of(text.strip().split("\\s+", -1));
-            String cores = words.get(1);
-            Cost cost = new Cost(
-                    Integer.parseInt(words.get(0)), Double.parseDouble(cores.replace("!", "")), cores.endsWith("!"));
-            return new Line(cost, Integer.parseInt(words.get(2)), words.subList(3, words.size()));
+    private static final Usage UNMEASURED_OTHER = new Usage(60, 100, 2000);
+
+    /** With no cores of its own, a job shares those that are left. */
+    private record Line(int ownCores, int parts, boolean atOnce, List<String> names) {
+        static Line parse(List<String> words) {
+            int ownCores = words.get(0).equals("-") ? 0 : Integer.parseInt(words.get(0));
+            boolean atOnce = words.get(1).equals("&");
+            return new Line(
+                    ownCores, atOnce ? 1 : Integer.parseInt(words.get(1)), atOnce, words.subList(2, words.size()));
         }
 
         boolean isScript() {
@@ -36,31 +40,65 @@ final class Plan {
     }
 
     /** The classes that have this in common share a JVM. */
-    private record Group(Path module, boolean endToEnd, Line line) {}
+    private record Group(Path module, boolean endToEnd, Line line) {
+        String name() {
+            return module.getFileName() + "-" + line.names().getFirst()
+                    + (line.names().size() > 1 ? "-etc" : "");
+        }
+    }
 
     private final Path root;
     private final List<Line> lines;
     private final List<TestClass> classes;
+    private final Measurements measurements;
 
     Plan(Path root) throws IOException {
         this.root = root;
         this.classes = TestClass.findAll(root);
-        this.lines = Files.readAllLines(root.resolve(FILE)).stream()
+        this.lines = table(root.resolve(FILE)).stream().map(Line::parse).toList();
+        this.measurements = Measurements.read(root.resolve(Measurements.FILE));
+    }
+
+    /** The words of each line that isn't blank or a comment. */
+    static List<List<String>> table(Path file) throws IOException {
+        return Files.readAllLines(file).stream()
                 .filter(line -> !line.isBlank() && !line.startsWith("#"))
-                .map(Line::parse)
+                .map(line -> List.of(line.strip().split("\\s+", -1)))
                 .toList();
     }
 
     /** The linters, and every class. */
-    List<Job> everything() throws IOException {
-        List<Job> jobs = testJobs(classes, _ -> "");
-        for (Line line : lines) {
-            if (line.isScript()) {
-                String script = line.names().getFirst();
-                jobs.add(new Job(script.replace('/', '-'), line.cost(), root, List.of("./" + script), false));
+    List<Job> everything(boolean withLongTests) throws IOException {
+        List<TestClass> chosen = new ArrayList<>();
+        for (TestClass test : classes) {
+            if (withLongTests || !test.isLong()) {
+                chosen.add(test);
             }
         }
-        return jobs;
+        return Stream.concat(testJobs(chosen, _ -> "").stream(), scriptJobs()).toList();
+    }
+
+    /** The measurements for the next run. */
+    Measurements measuredBy(List<Outcome> outcomes) {
+        Stream<String> groups = classes.stream().map(test -> groupOf(test).name());
+        return measurements.updated(
+                outcomes, Stream.concat(groups, scriptJobs().map(Job::group)).collect(toSet()));
+    }
+
+    private Stream<Job> scriptJobs() {
+        return lines.stream().filter(Line::isScript).map(line -> {
+            String script = line.names().getFirst();
+            String name = script.replace('/', '-');
+            return new Job(name, name, cost(name, line, UNMEASURED_OTHER), root, List.of("./" + script), false);
+        });
+    }
+
+    private Cost cost(String group, Line line, Usage ifUnmeasured) {
+        Cost cost = measurements
+                .of(group)
+                .map(usage -> Cost.of(usage, line.parts()))
+                .orElse(Cost.of(ifUnmeasured, 1).asGuess());
+        return line.ownCores() == 0 ? cost : cost.onOwnCores(line.ownCores());
     }
 
     /** The classes given as {@code CLASS} or {@code CLASS#METHOD+METHOD}. */
@@ -84,24 +122,21 @@ final class Plan {
                 .entrySet()) {
             Group group = entry.getKey();
             List<TestClass> members = entry.getValue();
-            String name = group.module().getFileName() + "-"
-                    + members.getFirst().simpleName() + (members.size() > 1 ? "-etc" : "");
+            String name = group.name();
+            Cost cost = cost(name, group.line(), group.endToEnd() ? UNMEASURED_END_TO_END : UNMEASURED_OTHER);
             int parts = group.line().parts();
             for (int part = 1; part <= parts; part++) {
                 List<String> command = java(group);
                 command.addAll(List.of(TestJvm.class.getName(), String.valueOf(part), String.valueOf(parts)));
                 members.forEach(test -> command.add(test.name() + methodsOf.apply(test.simpleName())));
-                jobs.add(new Job(
-                        parts == 1 ? name : name + "-" + part, group.line().cost(), group.module(), command, true));
+                jobs.add(new Job(parts == 1 ? name : name + "-" + part, name, cost, group.module(), command, true));
             }
         }
         return jobs;
     }
 
     private Group groupOf(TestClass test) {
-        Line unlisted = test.isEndToEnd()
-                ? new Line(UNLISTED_END_TO_END, 1, List.of(test.name()))
-                : new Line(UNLISTED_UNIT_TESTS, 1, List.of());
+        Line unlisted = new Line(0, 1, false, List.of(test.isEndToEnd() ? test.simpleName() : "unit"));
         return new Group(
                 test.module(),
                 test.isEndToEnd(),
@@ -132,6 +167,9 @@ final class Plan {
         if (group.endToEnd()) {
             // Test clusters are too short-lived to repay the optimising compiler.
             command.addAll(0, List.of("env", "TARN_CROWDED=1"));
+        }
+        if (group.line().atOnce()) {
+            command.add("-D" + TestJvm.AT_ONCE + "=true");
         }
         Path ownOptions = group.module().resolve("src/test/jvm.options");
         if (Files.exists(ownOptions)) {

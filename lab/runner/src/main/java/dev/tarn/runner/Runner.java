@@ -29,7 +29,7 @@ public final class Runner {
     /** Jobs with cores of their own can start only on an empty machine. The longest of the rest would hold up the end. */
     private static final Comparator<Job> ORDER = Comparator.comparing(
                     (Job job) -> job.cost().exclusive())
-            .thenComparingInt(job -> job.cost().seconds())
+            .thenComparingDouble(job -> job.cost().seconds())
             .reversed();
 
     private final Path dir;
@@ -49,7 +49,9 @@ public final class Runner {
         List<String> named = List.of(args).subList(2, args.length);
         Plan plan = new Plan(Path.of("").toAbsolutePath());
         Runner runner = new Runner(Path.of(args[0]).toAbsolutePath(), json ? System.err : System.out);
-        List<Outcome> outcomes = runner.run(named.isEmpty() ? plan.everything() : plan.only(named), Machine.here());
+        List<Outcome> outcomes =
+                runner.run(named.isEmpty() ? plan.everything(WITH_LONG_TESTS) : plan.only(named), Machine.here());
+        plan.measuredBy(outcomes).write(runner.dir.resolve("test-costs.txt"));
         if (named.isEmpty() && !WITH_LONG_TESTS) {
             runner.out.println("The long scenarios were left out. TARN_LONG_TESTS=1 adds them.");
         }
@@ -67,7 +69,7 @@ public final class Runner {
 
     List<Outcome> run(List<Job> jobs, Machine machine) throws IOException, InterruptedException, ExecutionException {
         out.println("The jobs' logs and times are in " + dir);
-        Files.writeString(times, " start   wall    cpu  passed failed skipped  job\n");
+        Files.writeString(times, " start   wall    cpu     MB booked  passed failed skipped  job\n");
         out.print(Files.readString(times));
         List<Future<Outcome>> started = new ArrayList<>();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -79,7 +81,8 @@ public final class Runner {
                 Machine.Place place = machine.admit(job.cost());
                 started.add(threads.submit(() -> {
                     try {
-                        return note(new Execution(job, dir, PATIENCE).run(machine.pinning(place)));
+                        return note(new Execution(job, dir, PATIENCE)
+                                .run(machine.pinning(place), usage -> machine.observe(place, usage)));
                     } finally {
                         machine.release(place);
                         if (job.cost().exclusive()) {
@@ -125,10 +128,12 @@ public final class Runner {
         }
         String line = String.format(
                 Locale.ROOT,
-                "%6.0f %6.0f %6d  %6d %6d %7d  %s%n",
-                (System.nanoTime() - start) / 1e9 - outcome.seconds(),
-                outcome.seconds(),
-                outcome.cpuSeconds(),
+                "%6.0f %6.0f %6.0f %6d %6.1f  %6d %6d %7d  %s%n",
+                (System.nanoTime() - start) / 1e9 - outcome.usage().seconds(),
+                outcome.usage().seconds(),
+                outcome.usage().cpuSeconds(),
+                outcome.usage().megabytes(),
+                outcome.job().cost().cores(),
                 outcome.count(Status.PASSED),
                 outcome.count(Status.FAILED),
                 outcome.count(Status.SKIPPED),
@@ -144,7 +149,7 @@ public final class Runner {
 
     private static void stopJobs() {
         try {
-            Execution.stop(ProcessHandle.current());
+            Execution.stop(ProcessHandle.current().descendants().toList());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

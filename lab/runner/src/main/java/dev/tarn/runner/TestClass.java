@@ -39,6 +39,12 @@ record TestClass(Path module, String name) {
         return name.substring(name.lastIndexOf('.') + 1);
     }
 
+    /** Whether the whole class is tagged long. Then a shorter run needn't start a JVM to find that out. */
+    boolean isLong() throws IOException {
+        Path source = module.resolve("src/test/java").resolve(name.replace('.', File.separatorChar) + ".java");
+        return Files.readAllLines(source).contains("@Tag(\"long\")");
+    }
+
     boolean isEndToEnd() {
         return name.endsWith("IT");
     }

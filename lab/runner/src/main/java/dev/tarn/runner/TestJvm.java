@@ -31,6 +31,11 @@ public final class TestJvm {
 
     static final String RUNNER_PID = "TARN_TEST_RUNNER";
 
+    /** A property, which TestCluster reads too. */
+    static final String AT_ONCE = "tarn.classes.at.once";
+
+    private static final String PARALLEL = "junit.jupiter.execution.parallel.";
+
     private static volatile boolean finished;
 
     private TestJvm() {}
@@ -75,12 +80,24 @@ public final class TestJvm {
         }
         PostDiscoveryFilter filter =
                 test -> FilterResult.includedIf(ours.contains(test.getUniqueId().toString()));
+        if (Boolean.getBoolean(AT_ONCE)) {
+            request.configurationParameter(PARALLEL + "enabled", "true")
+                    .configurationParameter(PARALLEL + "mode.classes.default", "concurrent")
+                    .configurationParameter(PARALLEL + "config.executor-service", "WORKER_THREAD_POOL")
+                    .configurationParameter(PARALLEL + "config.strategy", "fixed")
+                    .configurationParameter(PARALLEL + "config.fixed.parallelism", String.valueOf(classesAtOnce()));
+        }
         TestPlan plan = launcher.discover(request.filters(filter).build());
         try (PrintStream results =
                 new PrintStream(new FileOutputStream(requireNonNull(System.getenv(RESULTS_FILE))), true, UTF_8)) {
             launcher.execute(plan, new Recorder(plan, results));
             results.println(Result.END);
         }
+    }
+
+    /** Each class may keep a core busy, and more than four would queue at their cluster's one controller. */
+    private static int classesAtOnce() {
+        return Math.min(4, Runtime.getRuntime().availableProcessors());
     }
 
     /** In the same order in every JVM, so that each method is in exactly one part. */

@@ -14,10 +14,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Exchanger;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +80,29 @@ class ExecutionTest {
         assertFails(run(1, 1, "Broken#hangs", Duration.ofSeconds(3)), "It hung");
     }
 
+    /** Each child computes until the kernel ends it, after 5 s of CPU. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theCpuOfChildrenCountsEvenIfNobodyWaitsForThem() throws Exception {
+        String script = """
+                burn() { sh -c 'ulimit -t 5; while :; do :; done'; }
+                burn
+                ( (burn; touch done) & sleep 3 )
+                until [ -f done ]; do sleep 1; done
+                sleep 2""";
+        Job job = new Job("burn", "burn", new Cost(1, 1, 1, false, false), dir, List.of("sh", "-c", script), false);
+        Usage usage = new Execution(job, dir, PATIENT).run(List.of(), _ -> {}).usage();
+        assertThat(usage.cpuSeconds()).isBetween(7.0, 13.0);
+    }
+
+    @Test
+    void classesCanRunAtOnceWhileEachRunsItsTestsInTurn() throws Exception {
+        List<String> flags = List.of("-D" + TestJvm.AT_ONCE + "=true", "-XX:ActiveProcessorCount=4");
+        assertThat(run(flags, 1, 1, List.of("Meeting", "OtherMeeting"), PATIENT).results())
+                .hasSize(4)
+                .allMatch(result -> result.status() == Status.PASSED);
+    }
+
     private static void assertFails(Outcome outcome, String cause) {
         assertThat(outcome.results()).singleElement().satisfies(result -> {
             assertThat(result.status()).isEqualTo(Status.FAILED);
@@ -87,12 +115,19 @@ class ExecutionTest {
     }
 
     private Outcome run(int part, int parts, String sample, Duration patience) throws Exception {
+        return run(List.of(), part, parts, List.of(sample), patience);
+    }
+
+    private Outcome run(List<String> flags, int part, int parts, List<String> samples, Duration patience)
+            throws Exception {
         List<String> command = new ArrayList<>(List.of("env", "TARN_LONG_TESTS="));
         command.addAll(List.of(System.getProperty("java.home") + "/bin/java", "-XX:TieredStopAtLevel=1"));
+        command.addAll(flags);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), TestJvm.class.getName()));
-        command.addAll(List.of("" + part, "" + parts, ExecutionTest.class.getName() + "$" + sample));
-        Job job = new Job("sample", new Cost(1, 1, false), dir, command, true);
-        return new Execution(job, Files.createTempDirectory(dir, "run"), patience).run(List.of());
+        command.addAll(List.of("" + part, "" + parts));
+        samples.forEach(sample -> command.add(ExecutionTest.class.getName() + "$" + sample));
+        Job job = new Job("sample", "sample", new Cost(1, 1, 1, false, false), dir, command, true);
+        return new Execution(job, Files.createTempDirectory(dir, "run"), patience).run(List.of(), _ -> {});
     }
 
     static class Mixed {
@@ -120,6 +155,17 @@ class ExecutionTest {
         @Tag("long")
         void isLong() {}
     }
+
+    static class Meeting {
+        private static final Exchanger<Class<?>> PLACE = new Exchanger<>();
+
+        @RepeatedTest(2)
+        void meetsTheOtherClass() throws Exception {
+            assertThat(PLACE.exchange(getClass(), 2, TimeUnit.MINUTES)).isNotEqualTo(getClass());
+        }
+    }
+
+    static class OtherMeeting extends Meeting {}
 
     static class Broken {
         @Test

@@ -9,11 +9,11 @@ class MachineTest {
     private final Machine machine = new Machine(List.of(4, 5, 6, 7), 1e12);
 
     private static Cost shared(double cores) {
-        return new Cost(1, cores, false);
+        return new Cost(1, cores, 1, false, false);
     }
 
     private static Cost exclusive(int cores) {
-        return new Cost(1, cores, true);
+        return new Cost(1, cores, 1, false, true);
     }
 
     @Test
@@ -41,8 +41,37 @@ class MachineTest {
 
     @Test
     void littleMemoryLeavesCoresIdle() {
-        Machine small = new Machine(List.of(0, 1, 2, 3), 6e9);
-        small.admit(shared(2));
-        assertThat(small.hasRoom(shared(1))).isFalse();
+        Machine small = new Machine(List.of(0, 1, 2, 3), 8L << 30);
+        small.admit(new Cost(1, 1, 4000, false, false));
+        assertThat(small.hasRoom(new Cost(1, 1, 3000, false, false))).isFalse();
+        assertThat(small.hasRoom(new Cost(1, 1, 2000, false, false))).isTrue();
+    }
+
+    @Test
+    void aJobFillsTheMachineWhileItStartsOrUsesMoreThanItsBooking() {
+        Machine.Place place = machine.admit(shared(1));
+        assertThat(machine.hasRoom(shared(2))).isFalse();
+        use(place, 1, 20);
+        assertThat(machine.hasRoom(shared(2))).isTrue();
+
+        use(machine.admit(shared(1)), 2.5, 20);
+        assertThat(machine.hasRoom(shared(1))).isFalse();
+    }
+
+    @Test
+    void onlyAGuessedBookingShrinksToWhatTheJobUses() {
+        Machine.Place measured = machine.admit(shared(3));
+        use(measured, 0.5, 60);
+        assertThat(machine.hasRoom(shared(2))).isFalse();
+        machine.release(measured);
+
+        use(machine.admit(shared(3).asGuess()), 0.5, 60);
+        assertThat(machine.hasRoom(shared(2))).isTrue();
+    }
+
+    private void use(Machine.Place place, double cores, int seconds) {
+        for (int second = 1; second <= seconds; second++) {
+            machine.observe(place, new Usage(second, cores * second, 1));
+        }
     }
 }
