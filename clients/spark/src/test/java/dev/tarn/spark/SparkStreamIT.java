@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.Advice;
+import dev.tarn.testing.DamagedBackup;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -311,6 +312,28 @@ class SparkStreamIT {
         arrive(2);
         run(adding(events()));
         assertViews(2, 2);
+    }
+
+    @Test
+    void aQueryGoesOnAfterRestoresThatWereUndone() throws Exception {
+        create("stream-undone");
+        String backup = dir.resolve("all.backup").toString();
+        arrive(2);
+        run(adding(events()));
+        backUp(backup);
+        arrive(2);
+        run(adding(events()));
+        arrive(20);
+        dieBeforeSaved(2);
+
+        for (int undone = 1; undone <= 2; undone++) {
+            assertThat(cluster.run("restore", name, DamagedBackup.of(backup), "--confirm")
+                            .stderr())
+                    .contains("from now on are kept", "damaged.backup");
+            arrive(2);
+            run(adding(events()));
+            assertViews(12 + undone, 12 + undone);
+        }
     }
 
     @Test

@@ -135,6 +135,23 @@ class AwkwardRestoresIT extends FedDataset {
     }
 
     @Test
+    void withoutANameItGoesIntoItsOwnDatasetWhichItCreatesAgain() throws Exception {
+        String backup = backUp("own-name");
+        tarn(add(2));
+        tarn("restore --confirm " + backup);
+        assertThat(rows()).containsExactly("1=1");
+        assertThat(refusal("restore --confirm --partitions 8 " + backup)).contains("tarn dataset grow");
+
+        tarn("dataset delete NAME --confirm");
+        tarn("restore --partitions 8 " + backup);
+
+        tarn(add(1));
+        tarn(add(2));
+        assertThat(rows()).containsExactly("1=2");
+        assertThat(tarn("status NAME").get("partitions")).hasSize(8);
+    }
+
+    @Test
     void aFloatsExactSumGoesOnAfterARestore() throws Exception {
         name = "float-sum";
         String schema =

@@ -8,6 +8,8 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Signals;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.DamagedBackup;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -87,6 +89,14 @@ class RestoreIT {
             Process ingest = ingest();
             awaitCounts(rows, 10);
             cluster.tarn("export", name, backup);
+            for (int undone = 0; undone < 2; undone++) {
+                // It wakes in an epoch that has ended, so what it sends next is acknowledged and doesn't count.
+                Signals.send("STOP", ingest);
+                CommandResult failed = cluster.run("restore", name, DamagedBackup.of(backup), "--confirm");
+                Signals.send("CONT", ingest);
+                assertThat(failed.stderr()).contains("from now on are kept", "damaged.backup");
+                awaitCounts(rows, sent.get());
+            }
             rows.writeAsync(KEYS.stream()
                             .map(key -> RecordWrite.add(key, Map.of("n", -1_000_000)))
                             .toList())

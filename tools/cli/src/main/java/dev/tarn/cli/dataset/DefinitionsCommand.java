@@ -32,11 +32,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** Saves datasets' definitions to a file, and creates the datasets from it, in this cluster or another. */
-abstract class DefinitionsCommand extends AdminCommand {
+public abstract class DefinitionsCommand extends AdminCommand {
     private static final int FORMAT = 1;
 
     @Parameters(index = "0", paramLabel = "FILE", description = "The file of definitions.")
@@ -83,6 +84,11 @@ abstract class DefinitionsCommand extends AdminCommand {
                 .toList();
     }
 
+    /** Creates a dataset as it was saved. Throws CONFLICT if one of that name differs. */
+    public static void recreate(Admin admin, Definition saved, Consumer<String> notes) {
+        Restore.restore(admin, Restore.withKnownHome(admin, saved, notes));
+    }
+
     @Command(
             name = "save",
             description = "Save datasets' settings, schemas, quotas and groups to a new file. It needs no log.")
@@ -124,7 +130,7 @@ abstract class DefinitionsCommand extends AdminCommand {
                 String name = definition.getSpec().getName();
                 note("Restoring " + name);
                 try {
-                    restore(admin, withKnownHome(admin, definition));
+                    recreate(admin, definition, this::note);
                     restored.add(definition);
                 } catch (TarnException e) {
                     if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.INVALID) {
@@ -139,7 +145,7 @@ abstract class DefinitionsCommand extends AdminCommand {
         }
 
         /** A home only speeds up writes, so a cluster with other regions does without it. */
-        private Definition withKnownHome(Admin admin, Definition saved) {
+        private static Definition withKnownHome(Admin admin, Definition saved, Consumer<String> notes) {
             String home = saved.getSpec().getHomeRegion();
             if (home.isEmpty()
                     || await(admin.currentState(Duration.ofMinutes(1)))
@@ -148,7 +154,7 @@ abstract class DefinitionsCommand extends AdminCommand {
                             .contains(home)) {
                 return saved;
             }
-            note("Its home region " + home
+            notes.accept("Its home region " + home
                     + " holds no copy of this cluster's log, so it gets none. Choose one with `tarn dataset set "
                     + saved.getSpec().getName() + " --home REGION`.");
             return saved.toBuilder()
