@@ -53,7 +53,7 @@ public final class KeyPicker {
     }
 
     /** The distinct keys of one batch-get. */
-    long[] pickBatch() {
+    public long[] pickBatch() {
         long[] numbers = new long[workload.batchKeys().at(random.nextDouble())];
         next = random.nextInt(draws.length);
         if (keysPerDraw > 1) {

@@ -50,6 +50,7 @@ public final class Load {
     private long p99LimitMicros = Long.MAX_VALUE;
     private int secondsRun;
     private int lowestKey;
+    private boolean even;
 
     /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
     public Load(Workload workload, Target target, Duration patience) {
@@ -81,6 +82,11 @@ public final class Load {
         lowestKey = number;
     }
 
+    /** Before the run. Requests then fall due at even intervals, so that they seldom queue behind one another. */
+    public void spaceEvenly() {
+        even = true;
+    }
+
     /** Ends the run with the window that is under way. */
     public void endWithWindow() {
         sleepUntil(nanosAt((int) (elapsed().toSeconds() / WINDOW_SECONDS + 1) * WINDOW_SECONDS) - 10_000_000);
@@ -99,6 +105,12 @@ public final class Load {
      */
     public List<WindowReport> run(List<Runnable> alongside, Consumer<WindowReport> progress) {
         return runFrom(System.nanoTime() + SECONDS.toNanos(workload.warmupSeconds()), alongside, progress);
+    }
+
+    /** Runs once the lead has passed, in which its threads start. */
+    public List<WindowReport> runAfter(Duration lead, List<Runnable> alongside) {
+        return runFrom(
+                System.nanoTime() + lead.plusSeconds(workload.warmupSeconds()).toNanos(), alongside, _ -> {});
     }
 
     /** The same, with the warm-up ending at the given {@link System#nanoTime}. */
@@ -139,6 +151,16 @@ public final class Load {
                 givenUp.countDown();
             }
         }
+    }
+
+    /** After the run: all its windows as one. */
+    public WindowReport whole() {
+        Window all = new Window();
+        for (Window window : windows) {
+            all.add(window.save());
+            all.lateMicros.add(window.lateMicros);
+        }
+        return all.report(0, secondsRun);
     }
 
     /** The last error of each window that had one, without repeats. */
@@ -224,7 +246,7 @@ public final class Load {
                 fromSecond < 0 ? Math.clamp(System.nanoTime(), nanosAt(fromSecond), startNanos) : nanosAt(fromSecond);
         while (perSecond > 0
                 && !gaveUp()
-                && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
+                && (dueNanos += (long) ((even ? 1 : random.nextExponential()) * 1e9 / perSecond)) < endNanos) {
             while (spin && dueNanos - System.nanoTime() > 0) {
                 Thread.onSpinWait();
             }

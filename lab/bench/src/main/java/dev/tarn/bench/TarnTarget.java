@@ -13,6 +13,7 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.RegionPlacement;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.View;
 import dev.tarn.push.AsOf;
@@ -57,10 +58,21 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     public TarnTarget(
             Supplier<TarnClient> connect, Supplier<Log> logs, String name, int clients, List<LocalNode> servers) {
+        this(connect.get(), connect, logs, name, clients, servers);
+    }
+
+    /** @param client writes and administers, and closes with this target */
+    public TarnTarget(
+            TarnClient client,
+            Supplier<TarnClient> connect,
+            Supplier<Log> logs,
+            String name,
+            int clients,
+            List<LocalNode> servers) {
         this.logs = logs;
         this.name = name;
         this.servers = servers;
-        client = connect.get();
+        this.client = client;
         dataset = client.raw(name);
         readers = Stream.generate(() -> new ClientReader(connect.get(), null))
                 .limit(clients)
@@ -92,6 +104,11 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     public void create(DatasetSpec.Builder spec, @Nullable String schema) {
         await(client.admin().createDataset(spec.setName(name).build(), schema));
+    }
+
+    /** Where a region keeps each partition. */
+    public RegionPlacement placement(String region) {
+        return client.admin().state().getDatasetsOrThrow(name).getPlacementsOrThrow(region);
     }
 
     boolean exists() {

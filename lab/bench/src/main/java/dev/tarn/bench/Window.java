@@ -15,6 +15,8 @@ final class Window {
     /** A failed or wrong read counts as this slow. */
     static final long WORST_MICROS = 60_000_000;
 
+    private static final long LATE_MICROS = 2500;
+
     final Histogram readMicros = histogram();
     final Histogram lateMicros = histogram();
     final Histogram saveMicros = histogram();
@@ -117,6 +119,7 @@ final class Window {
                 millisAt(readMicros, 99),
                 millisAt(readMicros, 99.9),
                 millisAt(lateMicros, 99),
+                lateMicros.getCountBetweenValues(LATE_MICROS, WORST_MICROS),
                 failedReads.sum(),
                 wrongReads.sum(),
                 maxLagMs.get(),

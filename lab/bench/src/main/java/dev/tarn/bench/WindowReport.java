@@ -7,6 +7,7 @@ import org.HdrHistogram.Histogram;
  * The figures of one window. Latency runs from when a request was due, and a failed or wrong read counts as a minute.
  *
  * @param lateP99Ms how long after they were due the generator sent its reads; 0 in a report of several machines
+ * @param lateReads how many it sent over 2.5 ms late, which is half of the limit on p99; likewise
  * @param serverNanosPerKey CPU time; 0 when the servers run on other machines
  * @param clientNanosPerKey CPU time of the whole load generator, checks included
  * @param readableP99Ms from a write's acknowledgement until every region has shown it
@@ -19,6 +20,7 @@ public record WindowReport(
         double p99Ms,
         double p999Ms,
         double lateP99Ms,
+        long lateReads,
         long failedReads,
         long wrongReads,
         long maxLagMs,

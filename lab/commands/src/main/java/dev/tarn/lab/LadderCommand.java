@@ -42,9 +42,16 @@ final class LadderCommand extends Subcommand {
     private StageOptions options = new StageOptions();
 
     @Override
-    protected void run() throws IOException {
+    protected void run() throws IOException, InterruptedException {
         Ladder ladder = checkUsage(() -> new Ladder(steps));
-        try (Stage stage = new Stage(checkUsage(this::shape), options.settings(), this::note)) {
+        Shape shape = checkUsage(this::shape);
+        if (options.mustMoveFor(List.of(shape))) {
+            if (!options.runInNamespace()) {
+                markFailed();
+            }
+            return;
+        }
+        try (Stage stage = new Stage(shape, options.settings(), this::note)) {
             List<String> trials = ladder.run(stage);
             print(Output.of(Map.of("seed", options.settings().seed(), "trials", trials)), String.join("\n", trials));
         }

@@ -29,10 +29,16 @@ final class PeersCommand extends Subcommand {
     private StageOptions options = new StageOptions();
 
     @Override
-    protected void run() throws IOException {
+    protected void run() throws IOException, InterruptedException {
         List<Shape> shapes = names.isEmpty()
                 ? Shape.ALL
                 : checkUsage(() -> names.stream().map(Shape::named).toList());
+        if (options.mustMoveFor(shapes)) {
+            if (!options.runInNamespace()) {
+                markFailed();
+            }
+            return;
+        }
         List<Peers.Result> results = new ArrayList<>();
         for (Shape shape : shapes) {
             if (shape.fitsThisMachine()) {

@@ -37,6 +37,11 @@ public final class ClientCrowd {
         return moments;
     }
 
+    /** Since the last {@link #watch}. */
+    Moments moments() {
+        return moments;
+    }
+
     public List<Target.Reader> readers(int drivers) {
         return Stream.<Target.Reader>generate(Driver::new).limit(drivers).toList();
     }

@@ -17,13 +17,17 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.security.Authority;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Three measured servers with a pushed dataset, and one server in each other region. This process keeps off their cores. */
+/** Three measured servers with two pushed datasets, and one server in each other region. This process keeps off their cores. */
 final class ClientRig implements AutoCloseable {
     static final String DATASET = "clients";
     static final String DATA = """
@@ -36,26 +40,51 @@ final class ClientRig implements AutoCloseable {
             warmup_seconds = 0
             """;
 
-    private static final String REGION = Layout.REGIONS.getFirst();
+    static final String REGION = Layout.REGIONS.getFirst();
+    static final Duration TIMEOUT = Duration.ofMillis(100);
+
     private static final int SERVERS = 3;
+    private static final int DATA_BYTES = 100_000 * 1024;
+    /** With fewer cores, the quiet reader shares those of the log. */
+    private static final int CORES_FOR_QUIET_READER = 10;
+    /** The drivers' threads start in this time, so that the first reads aren't late. */
+    private static final Duration LEAD = Duration.ofMillis(50);
+
     private static final NodeOptions FULL_SPEED =
             new NodeOptions(List.of(), List.of("env", "-u", "TARN_CROWDED", "-u", "TARN_NODES_HERE"));
 
     final LocalCluster cluster;
     final List<LocalNode> servers;
+    final QuietReader quiet;
+    /** The generator's cores. */
+    final List<Integer> own;
+    /** Those, the servers' and the quiet reader's. */
+    final List<Integer> timed;
 
-    private final int drivers;
+    private final List<Integer> all = Cores.allowed();
+    private final List<String> dataSettings;
     private final List<TarnClient> clients = new CopyOnWriteArrayList<>();
     private final TarnTarget target;
 
-    /** @param serverCores the servers share these */
-    ClientRig(Path dir, Layout layout, int serverCores) {
-        List<Integer> all = Cores.allowed();
+    ClientRig(Path dir, Layout layout, ClientsBench.Plan plan) throws IOException, GeneralSecurityException {
+        int serverCores = plan.serverCores();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
-        List<Integer> own = all.subList(Math.min(supportEnd, all.size() - 1), all.size());
+        int quietEnd = supportEnd + (all.size() < CORES_FOR_QUIET_READER ? 0 : 2);
+        List<Integer> support = all.subList(serverCores, supportEnd);
+        List<Integer> quietCpus = quietEnd > supportEnd ? all.subList(supportEnd, quietEnd) : support;
+        own = all.subList(Math.min(quietEnd, all.size() - 1), all.size());
+        timed = Stream.of(all.subList(0, serverCores), quietCpus, own)
+                .flatMap(List::stream)
+                .toList();
         List<Integer> rest = all.subList(serverCores, all.size());
-        cluster = LocalCluster.create(dir, layout, ClientRig::withoutSpares);
+        cluster = LocalCluster.create(
+                dir,
+                layout,
+                full -> plan.tls() ? withoutSpares(full).securedBy(dir.resolve("security")) : withoutSpares(full));
         cluster.tieToThisProcess();
+        if (plan.tls()) {
+            new Authority(cluster.config()).init();
+        }
         servers = cluster.nodes(ClientRig::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(rest))));
         for (int i = 0; i < SERVERS; i++) {
@@ -63,15 +92,31 @@ final class ClientRig implements AutoCloseable {
         }
         cluster.up();
         TarnTarget.holdValues(false);
-        target = new TarnTarget(cluster.config(), REGION, DATASET, 0, servers);
-        Workload data = Workload.of(DATA);
-        target.create(data.partitions());
-        target.push(new Corpus(data), 1);
+        // Larger values make no more bytes in all, so that a rebuild takes as long.
+        dataSettings = List.of(
+                "seed = " + plan.seed(),
+                "value_bytes = " + plan.valueBytes(),
+                "keys = " + Math.min(100_000, DATA_BYTES / plan.valueBytes()));
+        target = fill(DATASET, workload());
+        fill(QuietReader.DATASET, QuietReader.workload(plan.valueBytes(), plan.seed(), 0))
+                .close();
         for (LocalNode node : cluster.nodes(node -> !isMeasured(node))) {
-            node.process().ifPresent(process -> Cores.pin(process, all.subList(serverCores, supportEnd)));
+            node.process().ifPresent(process -> Cores.pin(process, support));
         }
+        quiet = new QuietReader(cluster.file(), plan.valueBytes(), plan.seed(), quietCpus);
         Cores.pin(ProcessHandle.current(), own);
-        drivers = Math.max(1, own.size() / 2);
+    }
+
+    private TarnTarget fill(String name, Workload data) {
+        TarnTarget filled = new TarnTarget(cluster.config(), REGION, name, 0, servers);
+        filled.create(data.partitions());
+        filled.push(new Corpus(data), 1);
+        return filled;
+    }
+
+    Workload workload(String... settings) {
+        return Workload.of(
+                DATA, Stream.concat(dataSettings.stream(), Stream.of(settings)).toArray(String[]::new));
     }
 
     private static boolean isMeasured(NodeConfig node) {
@@ -101,16 +146,16 @@ final class ClientRig implements AutoCloseable {
     }
 
     Load load(ClientCrowd crowd, String... settings) {
-        return load(crowd.readers(drivers), settings);
+        return load(crowd.readers(Math.max(1, own.size() / 2)), settings);
     }
 
     Load load(List<Target.Reader> readers, String... settings) {
-        return new Load(Workload.of(DATA, settings), target.readBy(readers), Duration.ofSeconds(1));
+        return new Load(workload(settings), target.readBy(readers), Duration.ofSeconds(1));
     }
 
     /** Throws if an answer was wrong. */
     static List<WindowReport> run(Load load, List<Runnable> alongside) {
-        List<WindowReport> windows = load.run(alongside, _ -> {});
+        List<WindowReport> windows = load.runAfter(LEAD, alongside);
         if (windows.stream().anyMatch(window -> window.wrongReads() > 0)) {
             throw new TarnException(ErrorCode.CORRUPT, "A read gave a wrong answer");
         }
@@ -129,7 +174,9 @@ final class ClientRig implements AutoCloseable {
     @Override
     public void close() {
         closeClients();
+        quiet.close();
         target.close();
         cluster.kill(cluster.nodes());
+        Cores.pin(ProcessHandle.current(), all);
     }
 }

@@ -2,6 +2,7 @@ package dev.tarn.bench.clients;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Futures;
@@ -9,20 +10,25 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.WindowReport;
-import dev.tarn.bench.Workload;
 import dev.tarn.bench.clients.ClientCrowd.Calls;
-import dev.tarn.bench.peers.Cores;
+import dev.tarn.bench.clients.Episode.Reads;
+import dev.tarn.bench.peers.Linux;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -30,13 +36,22 @@ import org.HdrHistogram.Histogram;
 
 /** What Java clients get from real servers under overload, through faults, and with requests of uneven size. */
 public final class ClientsBench {
-    private static final Duration TIMEOUT = Duration.ofMillis(100);
+    private static final Duration TIMEOUT = ClientRig.TIMEOUT;
     private static final int BATCH_KEYS = 100;
     private static final double P99_LIMIT_MS = 5;
     private static final double GROWTH = 1.25;
     private static final double SHARE_OF_PEAK = 0.55;
     private static final int FAULT_CLIENTS = 100;
     private static final Duration FAULT = Duration.ofSeconds(7);
+    private static final Duration FAULT_BEGINS = Duration.ofSeconds(1);
+
+    /** A message's cost on a server, as so many further bytes for each of its keys. */
+    private static final double KEY_COST_BYTES = 1024;
+
+    private static final int WARM_UP_SECONDS = 3;
+    private static final int MOST_WARM_UPS = 8;
+    /** The generator is warm once its compilers work for under this share of a warm-up. */
+    private static final double COMPILING_WHEN_WARM = 0.05;
 
     public enum Part {
         OVERLOAD,
@@ -45,19 +60,36 @@ public final class ClientsBench {
         BLACKOUT,
         UNEVEN,
         COST,
-        FLEET
+        FLEET,
+        WIDE,
+        LOST_SERVER;
+
+        /** Those that {@link #run} runs on one cluster. */
+        public static Set<Part> ofRig() {
+            return EnumSet.range(OVERLOAD, COST);
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     private final ClientRig rig;
     private final Plan plan;
     private final Consumer<String> out;
     private final double firstRate;
+    private final Scorecard scorecard = new Scorecard();
+    /** The highest rate that holds the limit on p99, or 0 while that is unknown. */
+    private double heldPeak;
 
     private ClientsBench(ClientRig rig, Plan plan, Consumer<String> out) {
         this.plan = plan;
         this.rig = rig;
         this.out = out;
-        firstRate = 2000 * Math.min(plan.serverCores(), Cores.allowed().size());
+        heldPeak = plan.peak();
+        double cost = Math.max(1, (plan.valueBytes() + KEY_COST_BYTES) / (2 * KEY_COST_BYTES)) * (plan.tls() ? 2 : 1);
+        firstRate = 2000 * Math.min(plan.serverCores(), rig.own.size()) / cost;
     }
 
     /**
@@ -66,20 +98,28 @@ public final class ClientsBench {
      * @param crowds the numbers of clients for the overload
      * @param peak reads a second, or 0 to search for it
      */
-    public record Plan(Set<Part> parts, List<Integer> crowds, int serverCores, double peak) {}
+    public record Plan(
+            Set<Part> parts,
+            List<Integer> crowds,
+            int serverCores,
+            double peak,
+            boolean tls,
+            int valueBytes,
+            long seed) {}
 
-    public static void run(Path dir, Layout layout, Plan plan, Consumer<String> out)
+    /** Returns the figures by name. */
+    public static Map<String, Object> run(Path dir, Layout layout, Plan plan, Consumer<String> out)
             throws IOException, GeneralSecurityException {
         Set<Part> parts = plan.parts();
         if (parts.contains(Part.FLEET)) {
             LargeRegion.run(dir.resolve("fleet"), out);
         }
-        if (parts.equals(Set.of(Part.FLEET))) {
-            return;
+        if (Collections.disjoint(parts, Part.ofRig())) {
+            return Map.of();
         }
-        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, plan.serverCores())) {
+        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, plan)) {
             ClientsBench bench = new ClientsBench(rig, plan, out);
-            bench.offer(rig.crowd(4, TIMEOUT), bench.firstRate, 8);
+            bench.warmUp();
             if (parts.contains(Part.COST)) {
                 bench.cost();
             }
@@ -95,7 +135,54 @@ public final class ClientsBench {
             if (parts.contains(Part.BLACKOUT)) {
                 bench.blackout();
             }
+            return bench.scorecard.figures();
         }
+    }
+
+    /** Warms the servers, this process and the quiet reader, whose own rate would take it minutes. */
+    private void warmUp() {
+        rig.quiet.begin(Math.max(firstRate, QuietReader.READS_PER_SECOND));
+        rig.quiet.end();
+        offer(rig.crowd(4, TIMEOUT), firstRate, 8);
+        var _ = rig.quiet.windows();
+    }
+
+    /** Offers the rate until this process's compilers have settled. It meets no fault, since the first is part of the test. */
+    private void warmUp(ClientCrowd crowd, double rate) {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        for (int round = 0; round < MOST_WARM_UPS; round++) {
+            long beforeMs = compilers.getTotalCompilationTime();
+            offer(crowd, rate, WARM_UP_SECONDS);
+            if (compilers.getTotalCompilationTime() - beforeMs < COMPILING_WHEN_WARM * WARM_UP_SECONDS * 1000) {
+                return;
+            }
+        }
+        print("  The generator's compilers had not settled after %d s", MOST_WARM_UPS * WARM_UP_SECONDS);
+    }
+
+    private record Observed(List<WindowReport> windows, Episode episode) {}
+
+    /** Runs the load beside the quiet reader, which one of the tasks must end. */
+    private Observed observe(String name, Load load, List<Runnable> alongside) {
+        double stolenBefore = Linux.stolenSeconds(rig.timed);
+        Stopwatch watch = Stopwatch.createStarted();
+        rig.quiet.begin(QuietReader.READS_PER_SECOND);
+        List<WindowReport> windows = ClientRig.run(load, alongside);
+        double stolen = (Linux.stolenSeconds(rig.timed) - stolenBefore)
+                * 1000
+                / watch.elapsed().toMillis();
+        double cores = windows.stream()
+                .mapToDouble(window -> 1e-9 * window.clientNanosPerKey() * window.keysPerSecond())
+                .max()
+                .orElseThrow();
+        return new Observed(
+                windows,
+                new Episode(
+                        name,
+                        Reads.of(windows),
+                        Reads.of(rig.quiet.windows()),
+                        cores / rig.own.size(),
+                        stolen / rig.timed.size()));
     }
 
     private WindowReport offer(ClientCrowd crowd, double rate, int seconds) {
@@ -116,8 +203,16 @@ public final class ClientsBench {
             Moments moments = crowd.watch();
             // The overload ends at second 8, so the second window begins 2 s after it.
             String relief = "read_steps = [{at_second = 8, times = " + 0.3 / times + "}]";
-            List<WindowReport> windows = ClientRig.run(
-                    rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
+            Load load = rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief);
+            // The quiet reader's first window begins with the overload, and its second covers the end.
+            FutureTask<Boolean> ending = load.at(Duration.ofSeconds(12), () -> {
+                rig.quiet.end();
+                return true;
+            });
+            Observed observed = observe(clients + " clients, " + times + " times the peak", load, List.of(ending));
+            List<WindowReport> windows = observed.windows();
+            double atOnset = moments.answeredPerSecond(0, 0.5) / peak;
+            scorecard.addOverload(observed.episode(), atOnset);
             Calls calls = crowd.calls().minus(before);
             print(
                     "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered (%.0f, %.0f and %.0f in the first seconds), servers %.0f%% busy, %.3f repeats a read, %d abroad; 2 s after: %s",
@@ -139,6 +234,9 @@ public final class ClientsBench {
             print(
                     "  The last read that failed was sent %.1f s after the overload was to end. The generator ended it %.1f s late",
                     moments.lastFailure() - 11, moments.lastAbove(peak / 2) - 11);
+            print(
+                    "  %.0f%% of the peak was answered in the first half second; %s",
+                    100 * atOnset, observed.episode().surroundings());
         }
     }
 
@@ -153,8 +251,10 @@ public final class ClientsBench {
             peak *= held ? GROWTH : 1;
             misses = held ? 0 : misses + 1;
         }
+        heldPeak = peak;
         double rate = SHARE_OF_PEAK * peak;
         print("%d clients at %,.0f/s, of a peak of %,.0f:", FAULT_CLIENTS, rate, peak);
+        warmUp(crowd, rate);
         LocalNode victim = rig.servers.getFirst();
         during("well", crowd, rate, () -> {});
         if (parts.contains(Part.FAULTS)) {
@@ -184,38 +284,58 @@ public final class ClientsBench {
         visitors.close();
     }
 
+    /** At a low rate, and then at a quarter of the peak if that is known. */
     private void blackout() {
         rig.closeClients();
-        during("all servers restart", rig.crowd(FAULT_CLIENTS, TIMEOUT), firstRate / 4, () -> {
+        ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
+        blackout("all servers restart", crowd, firstRate / 4);
+        if (heldPeak > firstRate) {
+            blackout("all servers restart at a quarter of the peak", crowd, heldPeak / 4);
+        }
+    }
+
+    private void blackout(String name, ClientCrowd crowd, double rate) {
+        warmUp(crowd, rate);
+        Episode episode = run(name, crowd, rate, () -> {
             rig.cluster.kill(rig.servers);
             rig.cluster.up();
         });
+        double seconds = Math.max(0, crowd.moments().lastFailure() - FAULT_BEGINS.toSeconds());
+        print("    At %,.0f/s, the last read that failed was sent %.1f s after the kill", rate, seconds);
+        scorecard.addBlackout(episode, seconds);
     }
 
-    /** Measures one window after another until the fault, which begins after a second, is over. */
     private void during(String name, ClientCrowd crowd, double rate, Runnable fault) {
+        scorecard.addFault(run(name, crowd, rate, fault));
+    }
+
+    /** Measures one window after another until the fault is over. */
+    private Episode run(String name, ClientCrowd crowd, double rate, Runnable fault) {
         Calls before = crowd.calls();
         Load load = rig.load(crowd, rate(rate), "seconds = 200");
         Moments moments = crowd.watch();
-        FutureTask<Boolean> task = load.at(Duration.ofSeconds(1), () -> {
+        FutureTask<Boolean> task = load.at(FAULT_BEGINS, () -> {
             try {
                 fault.run();
                 return true;
             } finally {
+                rig.quiet.end();
                 load.endWithWindow();
             }
         });
-        List<WindowReport> windows = ClientRig.run(load, List.of(task));
+        Episode episode = observe(name, load, List.of(task)).episode();
         Futures.getUnchecked(task);
         Calls calls = crowd.calls().minus(before);
         print(
                 "  %s: %s, %.3f repeats a read, %d abroad",
-                name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
-        if (windows.stream().anyMatch(window -> window.failedReads() > 0 || window.p99Ms() >= P99_LIMIT_MS)) {
+                name, episode.crowd().text(), calls.perRead(calls.repeated()), calls.abroad());
+        print("    %s", episode.surroundings());
+        if (episode.crowd().failed() > 0 || episode.crowd().p99Ms() >= P99_LIMIT_MS) {
             print(
                     "    Reads failed for %.1f s of %.0f, and most for %.1f. Second:slow/failed %s. %s",
                     moments.secondsFailing(), moments.now(), moments.secondsOut(), moments.worst(), moments.errors());
         }
+        return episode;
     }
 
     private static void stall(LocalNode server, Duration each, Duration between) {
@@ -261,7 +381,7 @@ public final class ClientsBench {
     /** Reads stay unchecked here, since a check costs more than the client does. */
     private void cost() {
         RawDataset dataset = rig.connect().raw(ClientRig.DATASET);
-        ReadCost cost = new ReadCost(dataset, Workload.of(ClientRig.DATA));
+        ReadCost cost = new ReadCost(dataset, rig.workload());
         cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
         long perKey = cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
         cost.blockingMicros(1, Duration.ofSeconds(10));
@@ -276,11 +396,7 @@ public final class ClientsBench {
     }
 
     private static String describe(List<WindowReport> windows) {
-        return String.format(
-                Locale.ROOT,
-                "p99 %.1f ms, %d failed",
-                windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
-                windows.stream().mapToLong(WindowReport::failedReads).sum());
+        return Reads.of(windows).text();
     }
 
     private static double answered(WindowReport window) {

@@ -7,30 +7,13 @@ import com.google.common.base.Stopwatch;
 import dev.tarn.bench.EchoServer;
 import dev.tarn.bench.Workload;
 import dev.tarn.client.TarnClient;
-import dev.tarn.log.KafkaLog;
-import dev.tarn.net.NettyLanes;
-import dev.tarn.net.NettyTransport;
+import dev.tarn.local.Layout;
 import dev.tarn.net.RpcServer;
-import dev.tarn.net.ThreadLoop;
-import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Placement;
-import dev.tarn.proto.Region;
-import dev.tarn.proto.RegionPlacement;
-import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.get.GetReply;
-import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.protocol.state.StateRelay;
 import dev.tarn.security.Authority;
 import java.io.IOException;
@@ -38,11 +21,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,11 +32,9 @@ import org.HdrHistogram.HistogramIterationValue;
  * A new client in a cluster of 3 x 1,500 servers and 7,500 partitions, with TLS. It has a real connection for each server, but
  * all lead to two stand-in processes, and its control state is dictated.
  */
-final class LargeRegion implements Transport {
+final class LargeRegion {
     private static final int SERVERS = 1500;
-    private static final int PARTITIONS = 7500;
-    private static final List<String> REGIONS = List.of("east", "central", "west");
-    private static final String DATASET = "wide";
+    private static final String DATASET = DictatedClient.DATASET;
 
     private final StateRelay feed;
     private volatile boolean changesEnded;
@@ -70,22 +47,15 @@ final class LargeRegion implements Transport {
     static void main(String[] args) throws IOException {
         RpcServer.Services services =
                 new RpcServer.Services(_ -> new CompletableFuture<>(), EchoServer::serve, _ -> DATASET);
-        try (RpcServer server =
-                RpcServer.start(config(Path.of(args[0])).asNode("stand-in"), "127.0.0.1", 0, services)) {
+        try (RpcServer server = RpcServer.start(
+                DictatedClient.config(Path.of(args[0])).asNode(DictatedClient.NODE), "127.0.0.1", 0, services)) {
             System.out.println(server.port());
             System.in.transferTo(OutputStream.nullOutputStream());
         }
     }
 
-    private static ClusterConfig config(Path dir) {
-        NodeConfig node = new NodeConfig("stand-in", Role.SERVER, "east", "z", "127.0.0.1", "127.0.0.1", 1, "stand-in");
-        NodeConfig neverCalled =
-                new NodeConfig("east-log-1", Role.LOG, "east", "z", "127.0.0.1", "127.0.0.1", 5, "log");
-        return new ClusterConfig("fleet", List.of(node, neverCalled)).securedBy(dir);
-    }
-
     static void run(Path dir, Consumer<String> out) throws IOException, GeneralSecurityException {
-        ClusterConfig cluster = config(dir);
+        ClusterConfig cluster = DictatedClient.config(dir);
         new Authority(cluster).init();
         Process standIn = startStandIn(dir);
         Process zone = startStandIn(dir);
@@ -94,18 +64,13 @@ final class LargeRegion implements Transport {
         Set<String> inZone = IntStream.range(0, SERVERS / 3)
                 .mapToObj(i -> "east-" + 3 * i + ":1")
                 .collect(toSet());
-        try (ThreadLoop control = new ThreadLoop("control");
-                NettyTransport sockets = new NettyTransport(cluster, 1);
-                NettyLanes lanes =
-                        new NettyLanes(sockets, 2, server -> inZone.contains(server) ? zoneAddress : address);
-                KafkaLog log = new KafkaLog(cluster, "east")) {
-            LargeRegion region = new LargeRegion(new StateRelay(control, state()));
-            control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
-            try (TarnClient client = TarnClient.start(
-                    cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
-                region.measure(TarnClient.await(client.connected()), control, out);
-                region.lose(zone, client, out);
-            }
+        // The echo takes the version for the size of its values.
+        ClusterState state = DictatedClient.state(Layout.REGIONS, SERVERS, 100);
+        try (DictatedClient dictated =
+                new DictatedClient(cluster, state, 2, server -> inZone.contains(server) ? zoneAddress : address)) {
+            LargeRegion region = new LargeRegion(dictated.feed);
+            region.measure(dictated.client, dictated.control, out);
+            region.lose(zone, dictated.client, out);
         } finally {
             standIn.destroy();
             zone.destroy();
@@ -189,47 +154,5 @@ final class LargeRegion implements Transport {
                         server.toBuilder().setWarming(!server.getWarming()).build())
                 .setNextOffset(feed.state().getNextOffset() + 1)
                 .build());
-    }
-
-    private static ClusterState state() {
-        ClusterState.Builder state = ControlFold.EMPTY.toBuilder().setNextOffset(1);
-        // The echo takes the version for the size of its values.
-        Dataset.Builder dataset = Dataset.newBuilder()
-                .setId(1)
-                .setSpec(DatasetSpec.newBuilder().setName(DATASET).setPartitions(PARTITIONS))
-                .addVersions(Version.newBuilder().setNumber(100));
-        Map<String, Server> servers = new LinkedHashMap<>();
-        for (String region : REGIONS) {
-            List<String> names =
-                    IntStream.range(0, SERVERS).mapToObj(i -> region + "-" + i).toList();
-            names.forEach(name -> servers.put(
-                    name,
-                    Server.newBuilder()
-                            .setName(name)
-                            .setRegion(region)
-                            .setAddress(name + ":1")
-                            .setUp(true)
-                            .build()));
-            RegionPlacement.Builder placed = RegionPlacement.newBuilder();
-            for (int partition = 0; partition < PARTITIONS; partition++) {
-                int first = 3 * partition % SERVERS;
-                placed.addPartitions(Placement.newBuilder().addAllReplicas(names.subList(first, first + 3)));
-            }
-            dataset.putPlacements(region, placed.build());
-            state.putRegions(region, Region.newBuilder().setTerm(1).build());
-        }
-        return Servers.putAll(state, servers)
-                .putDatasets(DATASET, dataset.build())
-                .build();
-    }
-
-    @Override
-    public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
-        return feed.answer(call.getSyncState());
-    }
-
-    @Override
-    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
-        throw new UnsupportedOperationException("Gets go through the lanes");
     }
 }

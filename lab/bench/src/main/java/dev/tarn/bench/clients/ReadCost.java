@@ -59,6 +59,10 @@ final class ReadCost {
         return micros;
     }
 
+    static long threadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
+    }
+
     static long cpuNanos() {
         return Arrays.stream(THREADS.getAllThreadIds())
                 .map(THREADS::getThreadCpuTime)

@@ -39,12 +39,16 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
 
     /** The servers get the CPUs that devices interrupt least. The disk's would pay for every fsync of the log. */
     static Cores divide(List<Integer> allowed, int servers) throws IOException {
+        return divide(allowed, servers, MAX_SUPPORT);
+    }
+
+    static Cores divide(List<Integer> allowed, int servers, int mostSupport) throws IOException {
         Multiset<Integer> interrupts = deviceInterrupts();
         List<Integer> busiestFirst = allowed.stream()
                 .sorted(Comparator.comparingInt(interrupts::count).reversed())
                 .toList();
         int rest = allowed.size() - servers;
-        int support = Math.clamp(rest / 4, 1, MAX_SUPPORT);
+        int support = Math.clamp(rest / 4, 1, mostSupport);
         return new Cores(
                 busiestFirst.subList(rest, allowed.size()),
                 busiestFirst.subList(0, support),

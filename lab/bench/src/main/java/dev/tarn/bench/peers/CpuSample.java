@@ -11,19 +11,27 @@ import java.util.stream.Collectors;
  * @param serverThreads nanoseconds by group of threads
  * @param idleSeconds by CPU
  */
-record CpuSample(
+public record CpuSample(
         long atNanos,
         Map<String, Long> serverThreads,
         Map<String, Long> clientThreads,
         Map<Integer, Double> idleSeconds) {
     private static final Pattern NOT_OF_THE_GROUP = Pattern.compile("^tarn-|[-#\\d ]+$| (Compiler)?Thre.*");
 
-    static CpuSample take(List<ProcessHandle> servers) {
+    public static CpuSample take(List<ProcessHandle> servers) {
         return new CpuSample(
                 System.nanoTime(),
                 threadNanos(servers),
                 threadNanos(List.of(ProcessHandle.current())),
                 Linux.idleSeconds());
+    }
+
+    /** What this process's threads have used since then, but for its compilers. */
+    public double ownNanosSince(CpuSample earlier) {
+        return Usage.growth(earlier.clientThreads, clientThreads, 1).entrySet().stream()
+                .filter(group -> !isCompiler(group.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
     }
 
     /** Threads whose names differ only in a number are one group. */

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a fair comparison needs from the kernel, and Java doesn't offer. */
-final class Linux {
+public final class Linux {
     // The same on all architectures.
     private static final long PIDFD_OPEN = 434;
     private static final long PIDFD_GETFD = 438;
@@ -30,6 +30,7 @@ final class Linux {
     private static final int IDLE_COLUMN = 4;
     private static final int DISK_WAIT_COLUMN = 5;
     private static final int STEAL_COLUMN = 8;
+    private static final int SENT_BYTES_COLUMN = 9;
     private static final double TICKS_PER_SECOND = 100;
 
     private Linux() {}
@@ -74,6 +75,30 @@ final class Linux {
         }
     }
 
+    /** Moves the calling thread to a network namespace. */
+    static void enterNetwork(Path namespace) {
+        try (Arena arena = Arena.ofConfined()) {
+            int file = call("open", arena.allocateFrom("" + namespace).address(), 0, 0, 0, 0);
+            int result = call("setns", file, 0, 0, 0, 0);
+            call("close", file, 0, 0, 0, 0);
+            if (result != 0) {
+                throw new IllegalStateException("Can't enter " + namespace);
+            }
+        }
+    }
+
+    /** By a network device of this process's namespace. */
+    static long bytesSent(String device) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/net/dev"))) {
+            return lines.map(Splitter.onPattern("[: ]").omitEmptyStrings()::splitToList)
+                    .filter(row -> row.getFirst().equals(device))
+                    .mapToLong(row -> Long.parseLong(row.get(SENT_BYTES_COLUMN)))
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Gives a child's sockets a congestion control, which those that it accepts later inherit. False if refused. */
     static boolean setCongestionControl(ProcessHandle child, String name) throws IOException {
         int process = call("syscall", PIDFD_OPEN, child.pid(), 0, 0, 0);
@@ -93,7 +118,7 @@ final class Linux {
     }
 
     /** For how long the host has kept these virtual CPUs waiting, together. */
-    static double stolenSeconds(List<Integer> cpus) {
+    public static double stolenSeconds(List<Integer> cpus) {
         Map<Integer, Double> stolen = secondsByCpu(STEAL_COLUMN);
         return cpus.stream().mapToDouble(cpu -> stolen.getOrDefault(cpu, 0.0)).sum();
     }

@@ -33,11 +33,13 @@ final class ManyConnections implements Lane {
     }
 
     /** The closer gets the client's parts, which must outlive it. */
-    static TarnClient connect(ClusterConfig cluster, String region, int connections, Closer parts) {
+    static TarnClient connect(
+            ClusterConfig cluster, String region, int connections, ReaderThreads threads, Closer parts) {
         NettyTransport transport = new NettyTransport(cluster, 1);
         parts.register(transport::close);
         NettyLanes lanes = new NettyLanes(transport, 1, address -> address.substring(0, address.indexOf(MARK)));
         parts.register(lanes::close);
+        threads.add(lanes.shareThreads().next());
         KafkaLog log = new KafkaLog(cluster, region);
         parts.register(log::close);
         Lane spread = new ManyConnections(lanes.lanes().getFirst(), connections);

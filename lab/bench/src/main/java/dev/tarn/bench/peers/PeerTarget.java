@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerTarget implements Target, Contender {
     private static final int TARN_COPIES = 3;
     private static final int LOAD_PIPELINE = 32;
-    private static final int KEYS_PER_SET = 100;
+    private static final int MOST_KEYS_PER_SET = 100;
+    /** A larger write would hold the server's reads up. */
+    private static final int MOST_BYTES_PER_SET = 100 << 10;
 
     private final List<Process> processes = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
@@ -69,7 +71,7 @@ final class PeerTarget implements Target, Contender {
         return servers % TARN_COPIES == 0 ? TARN_COPIES : servers;
     }
 
-    void start(List<Integer> cpus, Path dir, IntSupplier freePorts) throws IOException {
+    void start(List<Integer> cpus, Path dir, IntSupplier freePorts, ReaderThreads threads) throws IOException {
         for (int cpu : cpus) {
             int port = freePorts.getAsInt();
             int copy = ports.size() % copiesOn(cpus.size());
@@ -88,9 +90,11 @@ final class PeerTarget implements Target, Contender {
             // As Tarn's servers ask for, and likewise only where it is allowed.
             Linux.setCongestionControl(processes.getLast().toHandle(), "cubic");
         }
-        Stream.generate(() -> new Client(loops.next(), connections))
-                .limit(readers)
-                .forEach(clients::add);
+        for (int i = 0; i < readers; i++) {
+            EventLoop loop = loops.next();
+            threads.add(loop);
+            clients.add(threads.connect(() -> new Client(loop, connections)));
+        }
         clients.add(new Client(loops.next(), 1));
     }
 
@@ -121,10 +125,11 @@ final class PeerTarget implements Target, Contender {
     @Override
     public void reload(IntConsumer pace) {
         Queue<CompletableFuture<?>> pipeline = new ArrayDeque<>();
-        for (int first = 0; first < corpus.keys(); first += KEYS_PER_SET) {
-            pace.accept(KEYS_PER_SET);
+        int keysPerSet = Math.clamp(MOST_BYTES_PER_SET / corpus.value(0, 1).length, 1, MOST_KEYS_PER_SET);
+        for (int first = 0; first < corpus.keys(); first += keysPerSet) {
+            pace.accept(keysPerSet);
             ListMultimap<Integer, byte[]> byShard = ArrayListMultimap.create();
-            for (int number = first; number < Math.min(first + KEYS_PER_SET, corpus.keys()); number++) {
+            for (int number = first; number < Math.min(first + keysPerSet, corpus.keys()); number++) {
                 byte[] key = Corpus.key(number);
                 byShard.putAll(shardOf(key), List.of(key, corpus.value(number, 1)));
             }

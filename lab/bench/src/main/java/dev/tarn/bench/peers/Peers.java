@@ -24,6 +24,7 @@ public final class Peers {
      * @param tarnFailed the lowest rate that did not hold
      * @param tarnWithSupport the rate that held, with the cores that the log and the region's controller used counted too
      * @param tarnPeak the worst window at that rate
+     * @param halfPeak only for the shapes that fan out
      * @param spoiled whether the host or the load generator set the limit of either store
      */
     public record Result(
@@ -36,6 +37,7 @@ public final class Peers {
             long tarnWithSupport,
             WindowReport tarnPeak,
             WindowReport valkeyPeak,
+            @Nullable Tails halfPeak,
             boolean spoiled) {
         public static final String HEADING =
                 "shape                           Tarn     Valkey ratio  failed: Tarn     Valkey  with log and controller"
@@ -44,7 +46,7 @@ public final class Peers {
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-25s %,10d %,10d %5.2f %,13d %,10d %,24d %20d %6d%s%s",
+                    "%-25s %,10d %,10d %5.2f %,13d %,10d %,24d %20d %6d%s%s%s",
                     name,
                     tarn,
                     valkey,
@@ -58,11 +60,25 @@ public final class Peers {
                             ? ""
                             : String.format(
                                     Locale.ROOT, "  memcached %,d, ratio %.2f", memcached, (double) tarn / memcached),
+                    halfPeak == null ? "" : halfPeak.text(),
                     spoiled ? "  void: the host or the generator set a limit" : "");
         }
     }
 
-    private record Entry(Shape shape, RateSearch search) {}
+    /** The worst window's p99.9 of single messages, with each store at half of its own peak. A wide read waits for such ones. */
+    public record Tails(double tarnP999Ms, double valkeyP999Ms) {
+        String text() {
+            return String.format(
+                    Locale.ROOT, "  p99.9 at half the peak: %.2f ms, Valkey %.2f", tarnP999Ms, valkeyP999Ms);
+        }
+    }
+
+    private record Entry(Shape shape, Trials trials, RateSearch search) {
+        double p999AtHalfPeak() {
+            return trials.runToEnd(search.peak().worst().keysPerSecond() / 2.0 / shape.batchKeys())
+                    .worstP999Ms();
+        }
+    }
 
     private Peers() {}
 
@@ -87,16 +103,17 @@ public final class Peers {
         Long memcached =
                 withMemcached ? entries.getLast().search.peak().worst().keysPerSecond() / shape.servers() : null;
         return valkeys.stream()
-                .map(peer -> result(entries.getFirst().search, peer, peer.shape.equals(shape) ? memcached : null))
+                .map(peer -> result(entries.getFirst(), peer, peer.shape.equals(shape) ? memcached : null))
                 .toList();
     }
 
     private static Entry enter(Stage stage, Store store, Shape layout, RateSearch.Effort effort) throws IOException {
-        return new Entry(
-                layout, new RateSearch(startRate(layout, stage.cores()), effort, stage.start(store, layout)::run));
+        Trials trials = stage.start(store, layout);
+        return new Entry(layout, trials, new RateSearch(startRate(layout, stage.cores()), effort, trials::run));
     }
 
-    private static Result result(RateSearch tarn, Entry peer, @Nullable Long memcached) {
+    private static Result result(Entry own, Entry peer, @Nullable Long memcached) {
+        RateSearch tarn = own.search;
         Shape shape = peer.shape;
         Trial ours = tarn.peak();
         WindowReport theirs = peer.search.peak().worst();
@@ -111,10 +128,11 @@ public final class Peers {
                 Math.round(keysPerSecond / (shape.servers() + ours.supportCores())),
                 ours.worst(),
                 theirs,
+                shape.has(Shape.Trait.FAN_OUT) ? new Tails(own.p999AtHalfPeak(), peer.p999AtHalfPeak()) : null,
                 tarn.limitedByVoids() || peer.search.limitedByVoids());
     }
 
-    private static double startRate(Shape layout, Cores cores) {
+    static double startRate(Shape layout, Cores cores) {
         double readNanos = (layout.has(Shape.Trait.FAN_OUT) ? LONE_MESSAGE_NANOS : MESSAGE_NANOS)
                         * layout.servers()
                         / PeerTarget.copiesOn(layout.servers())

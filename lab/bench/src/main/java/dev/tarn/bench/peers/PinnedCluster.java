@@ -83,12 +83,13 @@ final class PinnedCluster implements AutoCloseable {
     }
 
     /** Each client has one network thread, as each of Valkey's has. */
-    TarnTarget startWithClients(int clients, int connectionsOfEach) {
+    TarnTarget startWithClients(int clients, int connectionsOfEach, ReaderThreads threads) {
         ClusterConfig config = start();
         return new TarnTarget(
+                TarnClient.connect(config, REGION, 1),
                 () -> connectionsOfEach == 1
                         ? TarnClient.connect(config, REGION, 1)
-                        : ManyConnections.connect(config, REGION, connectionsOfEach, clientParts),
+                        : ManyConnections.connect(config, REGION, connectionsOfEach, threads, clientParts),
                 () -> new KafkaLog(config, REGION),
                 "peers",
                 clients,

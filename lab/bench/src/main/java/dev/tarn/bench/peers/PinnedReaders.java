@@ -12,10 +12,11 @@ final class PinnedReaders implements Target {
     private final Target target;
     private final List<Pinned> readers;
 
-    PinnedReaders(Target target, List<Integer> cpus) {
+    /** @param answersToo false if the threads that take the answers have CPUs of their own */
+    PinnedReaders(Target target, List<Integer> cpus, boolean answersToo) {
         this.target = target;
         readers = IntStream.range(0, target.readers().size())
-                .mapToObj(i -> new Pinned(target.readers().get(i), cpus.get(i % cpus.size())))
+                .mapToObj(i -> new Pinned(target.readers().get(i), cpus.get(i % cpus.size()), answersToo))
                 .toList();
     }
 
@@ -44,11 +45,11 @@ final class PinnedReaders implements Target {
         return target.isRight(numbers, answer);
     }
 
-    private record Pinned(Reader reader, int cpu) implements Reader {
+    private record Pinned(Reader reader, int cpu, boolean answersToo) implements Reader {
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
             pin();
-            return reader.read(keys).whenComplete((_, _) -> pin());
+            return answersToo ? reader.read(keys).whenComplete((_, _) -> pin()) : reader.read(keys);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.tarn.bench.peers;
 
 import com.google.common.base.Splitter;
+import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.File;
@@ -11,15 +12,29 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** Finds and runs the other programs that benchmarks need. */
-final class Programs {
+public final class Programs {
     private Programs() {}
 
-    static Optional<Path> onPath(String name) {
+    public static Optional<Path> onPath(String name) {
         return Splitter.on(File.pathSeparatorChar)
                 .splitToStream(System.getenv().getOrDefault("PATH", ""))
                 .map(dir -> Path.of(dir, name).toAbsolutePath())
                 .filter(Files::isExecutable)
                 .findFirst();
+    }
+
+    /** Installs conda-forge's package in the user's folder for Tarn, unless the program is there. Returns the program. */
+    public static Path fromCondaForge(String program, String version, String folder) {
+        Path prefix = LocalCluster.defaultDir().resolveSibling(folder);
+        Path installed = prefix.resolve("bin").resolve(program);
+        if (!Files.isExecutable(installed)) {
+            Path micromamba = onPath("micromamba")
+                    .orElseThrow(() -> new TarnException(
+                            ErrorCode.NOT_FOUND,
+                            "This needs " + program + " " + version + ". Put it or micromamba on the PATH"));
+            run("" + micromamba, "create", "-qy", "-p", "" + prefix, "-c", "conda-forge", program + "=" + version);
+        }
+        return installed;
     }
 
     /** Waits for the command. If it fails, the error has its output. */

@@ -76,7 +76,7 @@ public final class PushCost {
             PinnedCluster cluster = new PinnedCluster(onDisk, cores);
             parts.register(cluster::close);
             cluster.keepOthersIn(inMemory);
-            TarnTarget tarn = cluster.startWithClients(0, 1);
+            TarnTarget tarn = cluster.startWithClients(0, 1, new ReaderThreads(null));
             parts.register(tarn::close);
             tarn.create(PARTITIONS);
             PushCost cost = new PushCost(cluster, tarn);

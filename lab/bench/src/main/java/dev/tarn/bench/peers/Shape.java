@@ -32,6 +32,9 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             mainJob("no-push"),
             fanOut("fan-out-1x15KB-plain", 1),
             fanOut("fan-out-2x15KB-plain", 2),
+            fanOut("fan-out-1x15KB-polling", 1, Trait.TLS, Trait.POLLING),
+            fanOut("fan-out-2x15KB-polling", 2, Trait.TLS, Trait.POLLING),
+            fanOut("fan-out-1x15KB-mtu1500", 1, Trait.TLS, Trait.WIRED),
             mainJob("self-check", Trait.AGAINST_ITSELF),
             // A leader and a follower of each partition, on four cores in all.
             new Shape("small", 2, 50, 1024, 200_000, Set.of(Trait.RELOADS, Trait.ONE_REGION)),
@@ -60,6 +63,12 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         ONE_REGION,
         /** The server is one of a large region, so each of thousands of connections seldom asks it for anything. */
         FAN_OUT,
+        /** The clients' network threads never sleep, so a server doesn't pay for waking them. */
+        POLLING,
+        /** Reads cross a {@link Wire}. */
+        WIRED,
+        /** The servers take so many cores that the readers need all but two of the rest. */
+        MANY_SERVERS,
         /** Zipf 0.8 in place of 0.99. */
         LESS_SKEW,
         /** Tarn's servers score an embedding in each value, while Valkey's return the values. */
@@ -72,14 +81,15 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         return new Shape(name, 6, 100, 1024, 1_000_000, Set.of(traits));
     }
 
+    /** The server holds 500 MB, as each of the main job's does, so a push brings it as many bytes a second. */
     private static Shape fanOut(String name, int batchKeys, Trait... traits) {
         return new Shape(
                 name,
                 1,
                 batchKeys,
                 15 * 1024,
-                100_000,
-                Sets.union(Set.of(Trait.FAN_OUT, Trait.LESS_SKEW), Set.of(traits)));
+                33_000,
+                Sets.union(Set.of(Trait.FAN_OUT, Trait.LESS_SKEW, Trait.RELOADS), Set.of(traits)));
     }
 
     public static Shape named(String name) {
@@ -94,7 +104,20 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
     }
 
     public boolean fitsThisMachine() {
-        return Cores.allowed().size() >= Cores.neededFor(servers);
+        return Cores.allowed().size() >= coresNeeded();
+    }
+
+    int coresNeeded() {
+        return Cores.neededFor(servers) + coresOfEachClient() - 1;
+    }
+
+    /** A polling thread can't share its core with the one that sends. */
+    int coresOfEachClient() {
+        return has(Trait.POLLING) ? 2 : 1;
+    }
+
+    public boolean needsOwnNetwork() {
+        return has(Trait.WIRED);
     }
 
     /** The same reads on another cluster. */

@@ -1,5 +1,7 @@
 package dev.tarn.bench.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -35,6 +37,7 @@ public final class Stage implements AutoCloseable {
     private final Closer parts = Closer.create();
     private final Cores cores;
     private final Path dir;
+    private final @Nullable Wire wire;
     private int peerPorts;
     private @Nullable TarnContender tarn;
 
@@ -51,8 +54,7 @@ public final class Stage implements AutoCloseable {
         if (!shape.fitsThisMachine()) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    shape.name() + " needs " + Cores.neededFor(shape.servers())
-                            + " cores. Try the shape small, or fewer servers");
+                    shape.name() + " needs " + shape.coresNeeded() + " cores. Try the shape small, or fewer servers");
         }
         this.shape = shape;
         this.settings = settings;
@@ -60,11 +62,32 @@ public final class Stage implements AutoCloseable {
         this.progress = line -> progress.accept(
                 String.format(Locale.ROOT, "%3d s: %s", watch.elapsed().toSeconds(), line));
         List<Integer> all = Cores.allowed();
-        cores = Cores.divide(all, shape.servers());
+        cores = shape.has(Shape.Trait.MANY_SERVERS)
+                ? Cores.divide(all, shape.servers(), 2)
+                : Cores.divide(all, shape.servers());
         dir = deletedAtClose(Files.createTempDirectory("tarn-peers-"));
         parts.register(() -> Cores.pinThisProcess(all));
         Cores.pinThisProcess(cores.others());
         progress.accept(shape.name());
+        wire = shape.has(Shape.Trait.WIRED) ? connectWire() : null;
+    }
+
+    private Wire connectWire() throws IOException {
+        Wire connected = new Wire(cores.servers(), cores.readers().subList(0, clients()));
+        parts.register(() -> {
+            progress.accept(String.format(Locale.ROOT, "The link carried %,d bytes of replies", connected.bytesSent()));
+            connected.close();
+        });
+        return connected;
+    }
+
+    /** The one that was started last. */
+    TarnContender tarn() {
+        return requireNonNull(tarn);
+    }
+
+    void note(String line) {
+        progress.accept(line);
     }
 
     Shape shape() {
@@ -82,9 +105,12 @@ public final class Stage implements AutoCloseable {
     /** The layout is the stage's shape, or one with other values. */
     Trials start(Store store, Shape layout) throws IOException {
         Workload workload = layout.workload(settings.seed());
-        Contender contender = store == Store.TARN ? startTarn(workload) : startPeer(peer(store, workload), workload);
+        ReaderThreads threads = new ReaderThreads(wire);
+        Contender contender = store == Store.TARN
+                ? startTarn(workload, threads)
+                : startPeer(peer(store, workload), workload, threads);
         progress.accept(contender.name() + " is filled");
-        return new Trials(contender, layout, workload, cores, progress);
+        return new Trials(contender, threads, layout, workload, cores, progress);
     }
 
     /** Call once all stores have started. The collector, the writers and the pusher then keep off the readers' cores. */
@@ -92,7 +118,7 @@ public final class Stage implements AutoCloseable {
         Cores.pinThisProcess(cores.background());
     }
 
-    private TarnContender startTarn(Workload workload) throws IOException {
+    private TarnContender startTarn(Workload workload, ReaderThreads threads) throws IOException {
         int servers = shape.has(Shape.Trait.ONE_PROCESS) ? 1 : shape.servers();
         int regions = shape.has(Shape.Trait.ONE_REGION) ? 1 : Layout.REGIONS.size();
         Layout layout = settings.firstPort() == 0
@@ -102,7 +128,7 @@ public final class Stage implements AutoCloseable {
                 new PinnedCluster(Files.createTempDirectory(dir, "tarn-"), cores, layout, shape.has(Shape.Trait.TLS));
         cluster.keepOthersIn(deletedAtClose(Files.createTempDirectory(Path.of("/dev/shm"), "tarn-peers-")));
         parts.register(cluster::close);
-        TarnContender started = new TarnContender(shape, workload, cluster, clients(), progress);
+        TarnContender started = new TarnContender(shape, workload, cluster, clients(), threads, progress);
         parts.register(started::close);
         tarn = started;
         return started;
@@ -133,7 +159,7 @@ public final class Stage implements AutoCloseable {
         return server == null ? null : PeerCertificate.of(server);
     }
 
-    private Contender startPeer(Peer peer, Workload workload) throws IOException {
+    private Contender startPeer(Peer peer, Workload workload, ReaderThreads threads) throws IOException {
         int connections = shape.connectionsOfEach(clients());
         if (peer instanceof Valkey) {
             // Each of its connections may await little, so few of them would leave it idle while reads queue in the
@@ -142,7 +168,7 @@ public final class Stage implements AutoCloseable {
         }
         PeerTarget target = new PeerTarget(peer, new Corpus(workload), clients(), connections);
         parts.register(target::close);
-        target.start(cores.servers(), dir, this::nextPeerPort);
+        target.start(cores.servers(), dir, this::nextPeerPort, threads);
         target.reload(_ -> {});
         return target;
     }
@@ -160,7 +186,7 @@ public final class Stage implements AutoCloseable {
     }
 
     private int clients() {
-        return Math.min(cores.readers().size(), MAX_CLIENTS_PER_SERVER * shape.servers());
+        return Math.min(cores.readers().size() / shape.coresOfEachClient(), MAX_CLIENTS_PER_SERVER * shape.servers());
     }
 
     private Path deletedAtClose(Path folder) {

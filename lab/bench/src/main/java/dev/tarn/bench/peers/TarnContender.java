@@ -7,7 +7,11 @@ import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.SecurityConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +25,21 @@ final class TarnContender implements Contender {
     private final TarnTarget tarn;
     private final Target target;
     private final Corpus corpus;
+    private final List<LocalNode> living;
     private long pushes;
 
-    TarnContender(Shape shape, Workload workload, PinnedCluster cluster, int clients, Consumer<String> progress) {
+    TarnContender(
+            Shape shape,
+            Workload workload,
+            PinnedCluster cluster,
+            int clients,
+            ReaderThreads threads,
+            Consumer<String> progress) {
         TarnTarget.holdValues(shape.has(Shape.Trait.CLIENT_DEFAULTS));
         corpus = new Corpus(workload);
         this.cluster = cluster;
-        tarn = cluster.startWithClients(clients, shape.connectionsOfEach(clients));
+        living = new ArrayList<>(cluster.measured());
+        tarn = cluster.startWithClients(clients, shape.connectionsOfEach(clients), threads);
         progress.accept("Tarn is up");
         if (shape.has(Shape.Trait.SCORES)) {
             target = new ScoreTarget(tarn, workload);
@@ -54,6 +66,26 @@ final class TarnContender implements Contender {
         return cluster.config().asNode(cluster.measured().getFirst().name()).security();
     }
 
+    /** Leaves the server that has been asked for the most keys out of the measured ones, and returns it. */
+    LocalNode setBusiestAside() {
+        LocalNode busiest =
+                Collections.max(living, Comparator.comparingDouble(node -> Meters.sum(node, "tarn_read_keys_total")));
+        living.remove(busiest);
+        return busiest;
+    }
+
+    /** Starts the nodes that are down, and returns once the controller has them back. */
+    void restart() {
+        var _ = cluster.start();
+    }
+
+    /** The servers that should hold each partition. */
+    List<Set<String>> replicas() {
+        return tarn.placement(PinnedCluster.REGION).getPartitionsList().stream()
+                .map(partition -> Set.copyOf(partition.getReplicasList()))
+                .toList();
+    }
+
     @Override
     public String name() {
         return "Tarn";
@@ -66,9 +98,7 @@ final class TarnContender implements Contender {
 
     @Override
     public List<ProcessHandle> servers() {
-        return cluster.measured().stream()
-                .map(node -> node.process().orElseThrow())
-                .toList();
+        return living.stream().map(node -> node.process().orElseThrow()).toList();
     }
 
     @Override
@@ -92,7 +122,7 @@ final class TarnContender implements Contender {
 
     @Override
     public long readMessages() {
-        return (long) cluster.measured().parallelStream()
+        return (long) living.parallelStream()
                 .mapToDouble(node -> Meters.sum(node, "tarn_read_requests_total"))
                 .sum();
     }

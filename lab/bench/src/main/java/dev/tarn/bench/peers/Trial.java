@@ -44,6 +44,10 @@ record Trial(
                 .orElseThrow();
     }
 
+    double worstP999Ms() {
+        return windows.stream().mapToDouble(WindowReport::p999Ms).max().orElseThrow();
+    }
+
     boolean held() {
         return complete
                 && worst().p99Ms() < P99_LIMIT_MS
@@ -68,13 +72,14 @@ record Trial(
                 .sum();
         return String.format(
                 Locale.ROOT,
-                "%,d keys/s a core %s: p50 %.2f, p99 %s ms; late %.1f ms, stolen %.1f%%; ns a key: server %.0f, client %.0f%s%s%s%s",
+                "%,d keys/s a core %s: p50 %.2f, p99 %s, p99.9 %.1f ms; late %.1f ms, stolen %.1f%%; ns a key: server %.0f, client %.0f%s%s%s%s",
                 worst.keysPerSecond() / servers,
                 held() ? "held" : isVoid() ? "void" : "failed",
                 worst.p50Ms(),
                 windows.stream()
                         .map(window -> String.format(Locale.ROOT, "%.2f", window.p99Ms()))
                         .collect(Collectors.joining("/")),
+                worstP999Ms(),
                 worst.lateP99Ms(),
                 100 * stolen,
                 windows.stream().collect(Collectors.averagingLong(WindowReport::serverNanosPerKey)),

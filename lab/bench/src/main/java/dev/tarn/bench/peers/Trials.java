@@ -40,6 +40,7 @@ final class Trials {
     private static final double MOST_READ_ELSEWHERE = 0.005;
 
     private final Contender store;
+    private final ReaderThreads threads;
     private final Shape shape;
     private final Workload workload;
     private final Cores cores;
@@ -50,13 +51,20 @@ final class Trials {
     /** @param observer runs on a thread of its own, from the start of the first window */
     private record Plan(Workload load, boolean reloads, boolean mayGiveUp, Runnable observer) {}
 
-    Trials(Contender store, Shape shape, Workload workload, Cores cores, Consumer<String> progress) {
+    Trials(
+            Contender store,
+            ReaderThreads threads,
+            Shape shape,
+            Workload workload,
+            Cores cores,
+            Consumer<String> progress) {
         this.store = store;
+        this.threads = threads;
         this.shape = shape;
         this.workload = workload;
         this.cores = cores;
         this.progress = progress;
-        target = new PinnedReaders(store.target(), cores.readers());
+        target = new PinnedReaders(store.target(), cores.readers(), !shape.has(Shape.Trait.POLLING));
         leaveCores();
     }
 
@@ -68,6 +76,12 @@ final class Trials {
         }
         return onServersCores(new Plan(
                 workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true, () -> {}));
+    }
+
+    /** A whole trial, which goes to its end however slow it is. */
+    Trial runToEnd(double readsPerSecond) {
+        return onServersCores(new Plan(
+                workload.at(readsPerSecond, RELOAD_RUN_SECONDS), shape.has(Shape.Trait.RELOADS), false, () -> {}));
     }
 
     /** Runs the step to its end, and describes it. The store's first step follows a warm-up. */
@@ -118,14 +132,25 @@ final class Trials {
 
     private Trial onServersCores(Plan plan) {
         takeCores();
+        List<Future<?>> polling = startPolling();
         try {
             Trial trial = measure(plan);
             progress.accept(describe(trial));
             trial.requireRightAnswers();
             return trial;
         } finally {
+            polling.forEach(timer -> timer.cancel(false));
             leaveCores();
         }
+    }
+
+    /** The threads that send have the first of the readers' cores, and those that poll get the last. */
+    private List<Future<?>> startPolling() {
+        if (!shape.has(Shape.Trait.POLLING)) {
+            return List.of();
+        }
+        threads.pinTo(cores.readers().reversed());
+        return threads.poll();
     }
 
     /** Draws the keys on the readers' cores, which are idle. On the few others that would take seconds. */

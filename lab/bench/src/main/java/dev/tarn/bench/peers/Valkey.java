@@ -17,6 +17,8 @@ record Valkey(
     private static final String ALLOCATOR = "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1";
     private static final String TUNED = """
             bind 127.0.0.1
+            # It listens only on loopback, but readers across a link come from another address.
+            protected-mode no
             save ""
             prefetch-batch-max-size 128
             min-string-size-avoid-copy-reply 8192

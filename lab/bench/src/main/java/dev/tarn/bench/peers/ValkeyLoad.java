@@ -12,7 +12,7 @@ public final class ValkeyLoad {
     public static long cpuNanos(Path server, Corpus corpus, Path dir) throws IOException {
         Valkey valkey = new Valkey(server, corpus.value(0, 1).length, 0, null);
         try (PeerTarget target = new PeerTarget(valkey, corpus, 0, 1)) {
-            target.start(Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort);
+            target.start(Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort, new ReaderThreads(null));
             long before = target.serverCpuNanos();
             target.reload(_ -> {});
             return target.serverCpuNanos() - before;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RateSearchTest {
     private static Trial trial(double rate, boolean slow, double lateMs, long wrong) {
         WindowReport window =
-                new WindowReport(0, 1, (long) rate, 1, slow ? 9 : 2, 9, lateMs, 0, wrong, 0, 0, 0, 0, 0, 0, 0, 0);
+                new WindowReport(0, 1, (long) rate, 1, slow ? 9 : 2, 9, lateMs, 0, 0, wrong, 0, 0, 0, 0, 0, 0, 0, 0);
         return new Trial(List.of(window));
     }
 
