@@ -20,7 +20,7 @@ That costs time. `asyncio.wait_for` around a write returns late if the gateway i
 `test_unanswered_changes.py` shows it. Thirteen of its cases failed before, and so did the former expected failure `test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land`.
 On real processes, behind a proxy that held the write for 2 s, the cancelled write undid the newer one before the fix. After it the cancellation took 2.1 s, and the newer value stayed.
 
-**What remains.** A write without a deadline, which includes every Redis write, can still be delivered late. `LateChangesTest` has the expected failure.
+**What remains.** A write without a deadline, which includes every Redis write, can still be delivered late. That is a stated limit, which `LateChangesTest.aWriteThatAProxyHeldLandsOnANewerOneUnlessItHasADeadline` tests.
 
 **Why no gateway that takes such writes can close that.** Compare two runs. In one, caller B saves a key, and then caller A sends a write of it and waits. In the other, A sends first and gives up, a proxy holds A's bytes and its close, B saves the key, and the proxy then delivers the bytes.
 The gateway receives the same bytes at the same times in both. It must save A's write in the first run, and so it does in the second.

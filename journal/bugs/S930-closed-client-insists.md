@@ -30,4 +30,4 @@ A fold that put the older write in before B would take back a prefix of the log 
 
 **Cost.** `close` takes up to 15 s if the log doesn't answer, and the writes are tried for that long. A Java client that is new or was idle can be put off once by a log node to learn its time, and twice in 10 minutes on shared keys. Each costs a round trip, and Kafka's producer logs a warning for it.
 
-**Tests.** `AbandonedWritesIT.closingWaitsForTheAnswerAndNoLonger` and `whatAClosedWriterLeftWithAPausedLeaderUndoesNothing`, which both failed before. `AttemptsTest.everyAttemptOnABusyKeyCanBeStopped` is the expected failure for what remains.
+**Tests.** `AbandonedWritesIT.closingWaitsForTheAnswerAndNoLonger` and `whatAClosedWriterLeftWithAPausedLeaderUndoesNothing`, which both failed before. What remains is a stated limit, which `AttemptsTest.onBusyKeysAKilledClientsLastAttemptPassesANewerWriteOnlyWhileItIsPrompt` tests.

@@ -28,3 +28,5 @@ That tester also had 200 connections pipeline `HSET`s of ten keys, and a third g
 **Tests.** `RedisCountsTest`, whose `soItIsAtTwoGateways` was an expected failure, and `RedisClientsIT.connectionsThatRaceCountEachChangeOnce`.
 On real processes, `trials/W657-counts-at-two-gateways.py` counted each of 60 changes once.
 With nine connections at three gateways on five keys, and a log node paused for 25 s, none of 1,567 commands failed, and each key was counted as made exactly as often as it was counted as deleted.
+
+**Since 0.6.0** [replicas give the counts](../redis-counts.md), and the cases above are in `RedisCountsIT`.

@@ -6,21 +6,20 @@
 
 **Cause.** Cluster clients split a call by hash slot, even if one node has every slot.
 
-**Fix.** Keys may have a hash tag, and the manual tells cluster clients to write them all as `{tarn}DATASET:KEY`.
+**First fix, in 0.5.0.** Keys may have a hash tag, and the manual told cluster clients to write them all as `{tarn}DATASET:KEY`. A gateway refused what looked like a part of a call, from a library that called itself Lettuce, at an address from which Lettuce had asked for the layout.
+That missed redis-py's `delete` and GLIDE's `mget` (W1504), and refused sound calls of a plain Lettuce client at the same address. `trials/W675-redis-py-needs-the-tag.patch` added redis-py to the list, and broke its plain client:
+a cluster client's pooled connections send nothing that a plain client's don't.
 
-With other keys Lettuce still splits the call, so `SplitCalls` refuses the parts, and names the spelling that works. A part is an `MGET`, `MSET`, `DEL`, `UNLINK`, `EXISTS` or `TOUCH` whose keys share any slot but that tag's, from a library that calls itself Lettuce, at an address and for a user for which Lettuce has asked for the cluster's layout.
-At first only `MGET` and `MSET` of plain keys were refused, which left a split `del`, and [calls of two datasets](W1125-cluster-mset-of-two-datasets.md).
+**Fix.** The port tells them apart. `CLUSTER` names a gateway's `port` + 2, which takes only keys that begin with `{tarn}`. Each node already had four ports, and a gateway didn't use that one, so no cluster file, layout or fixture changed.
 
-A port of its own for cluster clients would have been exact. But it would have cut off every cluster client, also correct ones, wherever firewalls or the cluster file have no third port.
+| Option | Why not |
+|---|---|
+| Drop cluster mode | Programs that follow the manual would break, and lose their failover |
+| Need the tag only in commands of several keys | A library may send a split call as single `GET`s |
+| Take any one tag | The parts of a call with two tags each look whole |
 
-**Cost.** A Lettuce cluster client must change its keys before it can use those six commands, even for one key. Release 0.4.0 takes no tags, so such a program has no spelling that both releases take, and must change over with its gateways. A plain Lettuce client at the same address gets that refusal for a call whose keys share a slot, such as one of a single key.
+**Cost.** Cluster clients with other keys must add the tag, and firewalls must let the port through.
 
-A restarted gateway used to forget a running client. Lettuce's cluster client sends `CLUSTER MYID` as its main connection comes back, so that now counts as asking for the layout.
+**What remains.** If only some of a call's keys have the tag, that part is a sound command, and is carried out though the call fails. No server can see that it was a part.
 
-**What remains.** A part that arrives before that `MYID` passes. Other libraries that split silently aren't recognized, such as redis-py in its `delete` and `exists`.
-
-**The attempt.** `trials/W675-redis-py-needs-the-tag.patch` treats redis-py as Lettuce. Its split `delete` was then refused. But all four of `RedisClientsIT`'s other cases with redis-py failed, and its plain client was refused an `EXISTS` of one ordinary key.
-A cluster client's pooled connections send nothing that a plain client's don't, so the two can be told apart only by address and user. It was undone, since it breaks correct programs. The fix for Lettuce has that same cost.
-
-**Tests.** `RedisTest.aDatasetsNameMayBeAHashTag`, `onlyWhatAClusterClientMayHaveSplitIsRefused` and `aRestartedGatewayKnowsAClusterClientAsItReconnects`, and `RedisClientsIT.andOneOfPlainKeys` and `andADelOfPlainKeys`, which was an expected failure.
-`RedisClientsIT.andADeleteOfRedisPysClusterClient` is the expected failure for what remains.
+**Tests.** `RedisTest.thatPortTakesOnlyKeysWithTarnsTag`, and `RedisClientsIT.andADeleteOfRedisPysClusterClient`, which was an expected failure. `trials/bugs/glide_mget_of_tagged_keys.py` runs GLIDE through swaps.

@@ -31,8 +31,8 @@ import java.util.function.LongSupplier;
 /** Has replicas tell what keys had just before a caller's writes. Only they know which of the earlier writes counted. Thread-safe. */
 @Internal
 public final class WriteCounter {
-    /** For so long it tries again while all replicas refuse at once, as they may while they move. */
-    private static final long PATIENCE_MS = 2_000;
+    /** For so long it tries again while all replicas refuse. A write is as patient with a log that stalls. */
+    private static final long PATIENCE_MS = WriteQueue.PATIENCE_MS;
 
     private static final long PAUSE_MS = 200;
 

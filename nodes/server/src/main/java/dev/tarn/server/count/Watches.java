@@ -32,7 +32,10 @@ import java.util.function.Function;
 
 /** A server's open watches. A replica that can't give all of a watch's counts fails, and another answers. Call it on the loop alone. */
 public final class Watches {
-    /** How long a call waits for the replica to catch up. It outlasts a change of leader. */
+    /** Servers hear of a new version or schema a little apart. */
+    private static final long NEWS_MS = 1_000;
+
+    /** How long a count waits for its writes. It outlasts a change of leader. */
     private static final long PATIENCE_MS = 10_000;
 
     /** Outlasts any write. */
@@ -60,16 +63,14 @@ public final class Watches {
 
     /** Completes once the replica can count any write of the keys that is sent from then on. */
     public CompletableFuture<?> begin(HostedReplica replica, WatchKeys call) {
+        if (!replica.view().serving() || replica.predatesLoss() || replica.lagMs() > Timing.FAR_BEHIND_MS) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
+        }
         BooleanSupplier ready = () -> replica.dataset().getSchemasCount() >= call.getSchemas()
-                && replica.lagMs() <= Timing.FAR_BEHIND_MS
-                && !replica.predatesLoss()
-                && replica.openView()
-                        .filter(view -> view.serves(call.getVersion()))
-                        .isPresent();
-        return replica.waiters().until(ready, PATIENCE_MS).thenCompose(_ -> {
+                && replica.openView().filter(view -> view.serves(call.getVersion())).isPresent();
+        return replica.waiters().until(ready, NEWS_MS).thenCompose(_ -> {
             if (!ready.getAsBoolean()) {
-                throw new TarnException(
-                        ErrorCode.UNAVAILABLE, "The replica is behind, or lacks version " + call.getVersion());
+                throw new TarnException(ErrorCode.UNAVAILABLE, "The replica lacks version " + call.getVersion() + ", or a schema");
             }
             replica.writer().requireKept(replica.share(call.getDoublings()));
             Layers layers =
