@@ -257,7 +257,7 @@ final class MemoryDatasets implements Datasets, Management {
             String name, Function<Dataset, List<byte[]>> keys, Session session) {
         codec(name);
         Dataset dataset = known(name);
-        keys.apply(dataset);
+        var _ = keys.apply(dataset);
         watches.incrementAndGet();
         openWatches.incrementAndGet();
         return CompletableFuture.supplyAsync(

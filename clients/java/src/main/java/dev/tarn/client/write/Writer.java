@@ -57,7 +57,6 @@ public final class Writer {
             Log.@Nullable Ends positions) {}
 
     private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
-    private static final LongSupplier NO_DOUBT = () -> 0;
     private static final int PACKERS = 64;
 
     /** The quota may be raised meanwhile. */
@@ -102,7 +101,7 @@ public final class Writer {
 
     public CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, NO_DOUBT, plain, null));
+        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, () -> 0, plain, null));
     }
 
     public CompletableFuture<WriteResult> write(
@@ -120,7 +119,7 @@ public final class Writer {
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
         Supplier<Optional<TarnException>> halted =
                 () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
-        return submit(new Request(name, List.of(), encoder, null, halted, NO_DOUBT, way, null));
+        return submit(new Request(name, List.of(), encoder, null, halted, () -> 0, way, null));
     }
 
     public WriteSequence sequence(String name) {
@@ -377,7 +376,7 @@ public final class Writer {
         private final ObjIntConsumer<WriteResult> each;
 
         Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
-            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, NO_DOUBT, plain, null);
+            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, () -> 0, plain, null);
             this.encoded = encoded;
             this.each = each;
         }

@@ -183,7 +183,7 @@ class RedisCountsIT {
 
     private static List<String> pipeline(Jedis redis, List<String> commands) {
         for (String command : commands) {
-            String[] words = command.replace('\'', '"').split(" ");
+            String[] words = command.replace('\'', '"').split(" ", -1);
             redis.getConnection()
                     .sendCommand(Protocol.Command.valueOf(words[0]), Arrays.copyOfRange(words, 1, words.length));
         }

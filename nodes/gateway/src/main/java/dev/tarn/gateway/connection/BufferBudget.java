@@ -58,6 +58,8 @@ public final class BufferBudget {
     }
 
     /**
+     * Opens one connection's account.
+     *
      * @param awaitingClientNanos for how long the connection has been waiting on its client; any thread may ask
      * @param evict ends the connection
      */

@@ -67,10 +67,13 @@ public final class Watches {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
         }
         BooleanSupplier ready = () -> replica.dataset().getSchemasCount() >= call.getSchemas()
-                && replica.openView().filter(view -> view.serves(call.getVersion())).isPresent();
+                && replica.openView()
+                        .filter(view -> view.serves(call.getVersion()))
+                        .isPresent();
         return replica.waiters().until(ready, NEWS_MS).thenCompose(_ -> {
             if (!ready.getAsBoolean()) {
-                throw new TarnException(ErrorCode.UNAVAILABLE, "The replica lacks version " + call.getVersion() + ", or a schema");
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE, "The replica lacks version " + call.getVersion() + ", or a schema");
             }
             replica.writer().requireKept(replica.share(call.getDoublings()));
             Layers layers =

@@ -132,7 +132,7 @@ public final class KeyReplay {
         return offset < from;
     }
 
-    /** @param chunkEnd the clock after the entry's chunk, for a plain put or delete, which has none of its own */
+    /** A plain put or delete has no clock of its own, so it goes by that of its chunk's end. */
     public Step apply(StreamEntry entry, LogClock chunkEnd, DatasetCodec codec) {
         if (!StoredWrites.FOLDED.contains(entry.kind())) {
             Delta whole = FieldChanges.hollow(StoredWrites.delta(entry), Part::getInline, codec);

@@ -28,7 +28,7 @@ import java.util.Optional;
  * real replica, whose own store no longer has the writes that were replaced or kept out. It blocks.
  */
 public final class ScratchReplica implements AutoCloseable {
-    /** @param expiredBefore whether the earlier writes had expired when this one came */
+    /** A write with its effect, and whether the earlier writes had expired when it came. */
     public record Judged(StreamRecord write, long offset, long savedMs, boolean expiredBefore, Effect effect) {}
 
     private final ByteString key;
