@@ -58,3 +58,9 @@ since the answer to that is what stops an old client's writes.
 
 The log refuses a stream's records from a producer whose client id names no release, if a replica would apply them. So an old writer that reaches no other node stops too, which ends what was left of W56.
 `StrangersIT.aWriteOfAProgramThatNamesNoReleaseIsRefused` failed before. Other programs' junk is still saved and skipped. Each append costs one more comparison of a prefix.
+
+## Refusing 0.4.0
+
+Release 0.6.0 refuses it whole, by the same hello. `OldReaders`, the altered state and the refusals of single calls are gone. A saved state that 0.5.0 had altered is still recognised, since it is stored data.
+A check-in now gets past the hello too. A node takes a failed check-in for an absent controller and starts, so the refusal must come as an answer.
+The log refuses a write without a stamp, which covers every release before 0.5.0. See [the gate](format-gate.md) for programs of 0.5.0.

@@ -39,4 +39,18 @@ the two rules together miss only an old gateway that the file leaves out. Refusi
 
 **What is left of that.** A certificate from before release 0.3.0, of a gateway that a node's cluster file leaves out, has the same form as that of a server which has yet to join, and which no file need list either. Refusing
 such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell those that exist apart. A reviewer rightly noted that new servers' certificates could carry a mark, and nodes could then refuse unmarked strangers. That was not built: servers' certificates of 0.3.0 and 0.4.0 are unmarked too, and the runbook adds servers without changing other nodes' files. So an upgraded node would cut off such servers in the middle of a rolling upgrade, unless all had been renewed first.
-A rotation of the authority withdraws the old certificate. `OldGatewayTest.norHasThatOfAGatewayWhichTheFileLeavesOut` is expected to fail.
+A rotation of the authority withdraws the old certificate.
+
+**Closed in 0.6.0.** Every node's certificate now states its role, by a last byte of the credential that earlier releases pass over. Format 6 waits until each node's check-in says that its own does. A node that has heard of
+format 6 treats an unmarked certificate as withdrawn, and notes that on its disk for its next start. Only a node with an empty folder accepts one, until it first reaches a controller.
+
+| Option | Why not |
+|---|---|
+| A node is strict once its own certificate is marked | It needs no state, but cuts the others off in the middle of a renewal |
+| A flag in `access.json` | Nothing would make sure that all nodes were renewed first |
+| The controller looks at its callers' certificates | Gateways and standby controllers don't call it |
+
+My first version made only the node's own keyring strict. Kafka's connections have a second one, so log nodes would have kept their old connections open while the authorizer denied all that came over them. I found that by reading, before any run.
+Gateways could not check in on a secure cluster at all, and now may.
+
+`OldGatewayTest.afterTheUpgradeNoUnmarkedCertificateHasAnyRights` replaces the expected failure. `SecureUpgradeIT` tries a key of 0.5.0 at every node before and after the renewal, and `UpgradeTest` has the wait.

@@ -33,4 +33,5 @@ Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A 
 
 **Tests.** `AbandonedWritesIT` and `WriteOrderTest`.
 
-`WriteOrderTest.soIsOneWithoutAStamp` is the expected failure for writers of 0.4.0. An existing Kafka treats every attempt in that way, and has no test of its own.
+**Closed in 0.6.0.** Writers of 0.4.0 are refused, and an existing Kafka is no longer a log. Every writer of 0.5.0 and later stamps each attempt on a stream, so a leader now refuses a batch of writes without a stamp
+(`OldWriters`), whoever sends it. That replaced the check of the client's id, and costs a stamped batch one comparison. `StrangersIT.aWriteWithoutAStampIsRefused` replaces the expected failure in `WriteOrderTest`.

@@ -8,8 +8,12 @@
 
 **Fix.** The manifest now ends past the dictionary. Release 0.4.0 has the bug too. So from format 5 on, `OldRewrites` moves the ends of its rewrites, and replicas seal those partitions again.
 
-**Open.** If 0.4.0 rewrote the push once more from a copy that lacked the dictionary, the log no longer has that partition's dictionary. Only a new push mends that. The other partitions still have the dictionary, so a fix is possible, but none was tried.
+**Two rewrites (closed in 0.6.0).** If 0.4.0 rewrote the push once more from a copy that lacked the dictionary, the log no longer has that partition's dictionary. A replica can't see that by itself, since a plain base may hold a user's own zstd frames.
+So a manifest now says whether its push is compressed. Pushers fill that in, and for an old rewrite a controller looks into the log. A replica refuses a compressed partition without a dictionary, and format 6 waits until a new push has replaced it.
+The replica doesn't halt, since it must load that push. If a rewrite has no rows at all and a checkpoint lies over it, nothing shows its coding. It is then served, but holds the format back, and its reads may still be compressed bytes until the new push.
 
-**Test.** `EmptyRewritesTest`, for a new rewrite and for a manifest as 0.4.0 sealed it. Its case of two rewrites is expected to fail.
+Copying the dictionary from another partition would mend most cases, but checkpoints from copies with and without it can't be told apart. Refusing single values would keep more keys served, but clients cache one coding for a whole version.
+
+**Test.** `EmptyRewritesTest`, for a new rewrite and for a manifest as 0.4.0 sealed it. Its case of two rewrites was an expected failure, and now demands the refusal, the wait, and right values after a new push.
 
 **Cost.** A field in the manifest, and a command between nodes. The replicas of a mended partition reopen it once, and refuse reads for that moment.

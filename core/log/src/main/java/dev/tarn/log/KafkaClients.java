@@ -24,7 +24,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
 public final class KafkaClients {
-    private static final String ID_PREFIX = "tarn-";
 
     private static final int ADMIN_TIMEOUT_MS = 15_000;
     private static final long BULK_SILENCE_MS = 3_000;
@@ -55,6 +54,11 @@ public final class KafkaClients {
         // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
         settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
         return LogThreads.withOwnClassLoader(() -> LogNodeNames.admin(new AdminClientConfig(settings)));
+    }
+
+    /** How the ids of a release's clients begin, by its control format. */
+    public static String idPrefix(int format) {
+        return "tarn-" + format + "-";
     }
 
     /** For one that is kept, before each use. */
@@ -166,8 +170,7 @@ public final class KafkaClients {
         settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
         settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
         // Names the release's format, by which a later log can refuse it. Kafka wants each id once in a process.
-        settings.put(
-                CommonClientConfigs.CLIENT_ID_CONFIG, ID_PREFIX + ControlFold.FORMAT + "-" + MADE.incrementAndGet());
+        settings.put(CommonClientConfigs.CLIENT_ID_CONFIG, idPrefix(ControlFold.FORMAT) + MADE.incrementAndGet());
         settings.putAll(connection());
         return settings;
     }

@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,7 +32,8 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class RollingUpgradeIT {
     static final String RELEASE = "TARN_PREVIOUS_RELEASE";
 
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
+    private static final String REFUSAL = "release 0.5.0, which can no longer begin";
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Release old = new Release(Path.of(System.getenv(RELEASE)));
@@ -57,6 +57,13 @@ class RollingUpgradeIT {
             process.destroyForcibly().waitFor();
         }
 
+        void awaitRefusal() {
+            await().atMost(PATIENCE).untilAsserted(() -> {
+                assertThat(log).content().contains(REFUSAL);
+                assertThat(process.isAlive()).isFalse();
+            });
+        }
+
         void assertRuns() throws IOException {
             assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
         }
@@ -75,15 +82,18 @@ class RollingUpgradeIT {
         cluster.close();
     }
 
+    /** As the manual says, the feeds go first. */
     @Test
-    void itFailsNoReadAndLosesNoWriteAndTheLastReleasesProgramsRunOn() throws Exception {
-        upgradeUnderTraffic(_ -> restart(cluster.local()::stop, Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY));
+    void itFailsNoReadAndLosesNoWriteAndTheLastReleasesClientsRunOn() throws Exception {
+        upgradeUnderTraffic(
+                Release.THIS,
+                _ -> restart(cluster.local()::stop, Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY));
         assertOldProgramsMisreadNothing();
     }
 
     @Test
-    void norIfNodesAreKilledAndARegionIsLostHalfway() throws Exception {
-        upgradeUnderTraffic(spark -> {
+    void norIfNodesAreKilledAndARegionIsLostHalfwayUnderOldFeeds() throws Exception {
+        upgradeUnderTraffic(old, spark -> {
             restart(cluster.local()::kill, Role.LOG);
             List<LocalNode> lost = cluster.local().nodes(node -> node.region().equals("central"));
             cluster.local().kill(lost);
@@ -91,15 +101,16 @@ class RollingUpgradeIT {
             // That region comes back on this release, beside the others' old controllers and servers.
             assertThat(cluster.local().start(lost, PATIENCE)).isEmpty();
             awaitBatchesOf(spark);
+            assertThat(cluster.tarn("status").get("upgrade").toString()).contains("Region east needs");
             restart(cluster.local()::kill, Role.CONTROLLER, Role.SERVER, Role.GATEWAY);
         });
     }
 
-    private void upgradeUnderTraffic(ThrowingConsumer<Program> upgrade) throws Exception {
+    private void upgradeUnderTraffic(Release ofFeeds, ThrowingConsumer<Program> upgrade) throws Exception {
         Program client = start("client", old.java(JavaSession.class));
         Program events = start("events", old.java(SendEvents.class, cluster.broker()));
-        Program ingest = start("ingest", datasets.ingest(old));
-        Program spark = start("spark", old.spark(SparkJob.class));
+        Program ingest = start("ingest", datasets.ingest(ofFeeds));
+        Program spark = start("spark", ofFeeds.spark(SparkJob.class));
         List<HttpSession> sessions = List.of(
                 new HttpSession(cluster.gateways(), "rows", 1_000_000),
                 new HttpSession(cluster.gateways(), "rows", 2_000_000),
@@ -111,7 +122,12 @@ class RollingUpgradeIT {
                 awaitBatchesOf(spark);
                 upgrade.accept(spark);
                 cluster.awaitNewestFormat();
-                awaitBatchesOf(spark);
+                if (ofFeeds.equals(old)) {
+                    ingest.awaitRefusal();
+                    spark.awaitRefusal();
+                } else {
+                    awaitBatchesOf(spark);
+                }
             } finally {
                 sessions.forEach(session -> session.running = false);
             }
@@ -122,14 +138,17 @@ class RollingUpgradeIT {
         }
         assertThat(client.finish()).isGreaterThan(10);
         expected.ingested += events.finish();
-        datasets.assertCounted("ingested", expected.ingested);
-        ingest.kill();
-        spark.kill();
+        if (!ofFeeds.equals(old)) {
+            datasets.assertCounted("ingested", expected.ingested);
+            ingest.kill();
+            spark.kill();
+        }
 
         // This build takes up from the notes that they leave.
         expected.ingested += Long.parseLong(cluster.run(old.java(SendEvents.class, cluster.broker()))
                 .stdout()
                 .strip());
+        assertThat(cluster.refusal(datasets.ingest(old, "--once"))).contains(REFUSAL);
         cluster.run(datasets.ingest(Release.THIS, "--once"));
         cluster.run(Release.THIS.spark(SparkJob.class, "once"));
         expected.sparked = datasets.sparkEvents();
@@ -140,13 +159,14 @@ class RollingUpgradeIT {
         sessions.getFirst().checkAll();
         assertThat(cluster.tarn(old, "get", "rows", "777").at("/values/0/text").asText())
                 .isEqualTo("first");
-        cluster.tarn(
-                old,
-                "push",
-                "rows",
-                datasets.night("third"),
-                "--as-of",
-                cluster.tarn("cut", "rows").get("cut").asText());
+        String[] push = {"push", "rows", datasets.night("third"), "--as-of", cluster.cut("rows")};
+        assertThat(cluster.refusal(old.tarn(push))).contains(REFUSAL);
+        assertThat(cluster.refusal(old.tarn("write", "counted", datasets.fourKeys(5), "--add=n")))
+                .contains(REFUSAL);
+        assertThat(cluster.refusal(old.tarn("restore", "counted", "counted.backup", "--confirm")))
+                .contains(REFUSAL);
+        datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
+        cluster.tarn(push);
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
     }
@@ -169,17 +189,12 @@ class RollingUpgradeIT {
                 Files.writeString(row, "{\"id\":1,\"n\":2}\n").toString(),
                 "--patch",
                 "--as-of",
-                cluster.tarn("cut", "patched").get("cut").asText());
+                cluster.cut("patched"));
 
         assertThat(cluster.tarn(old, "get", "patched", "1").at("/values/0/n").asInt())
                 .isEqualTo(2);
         assertThat(embedded.finish()).isPositive();
-        // W666: this release folds that reader's deltas again.
-        assertThat(copy).isDirectoryRecursivelyContaining("glob:**/deltas-2");
         cluster.run(Release.THIS.java(EmbeddedPatched.class, copy.toString()));
-        try (Stream<Path> files = Files.walk(copy)) {
-            assertThat(files).anyMatch(file -> file.endsWith("deltas-3")).noneMatch(file -> file.endsWith("deltas-2"));
-        }
 
         cluster.tarn("group", "create", "both", "patched", "rows");
         assertThat(cluster.tarn(old, "get", "rows", "7").at("/values/0/text").asText())

@@ -1,13 +1,29 @@
 package dev.tarn.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.tarn.local.LocalNode;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.config.SecurityConfig;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
         matches = ".+",
         disabledReason = "It needs that release")
 class SecureUpgradeIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
     @TempDir
     Path dir;
 
@@ -45,7 +63,62 @@ class SecureUpgradeIT {
                 assertThat(cluster.tarn("get", "rows", "7", "8").get("values"))
                         .hasToString("[{\"n\":7,\"text\":\"streamed\"},{\"n\":8,\"text\":\"pushed\"}]");
                 cluster.tarn("verify", "rows");
+
+                renewalEndsTheRightsOfOldKeys(cluster);
+                cluster.tarn(
+                        "write",
+                        "rows",
+                        Files.writeString(streamed, "{\"id\": 8, \"n\": 0, \"text\": \"later\"}")
+                                .toString());
+                cluster.tarn("verify", "rows");
             }
+        }
+    }
+
+    /** O9. A key whose certificate states no role stands in for that of an old gateway which no cluster file names. */
+    private static void renewalEndsTheRightsOfOldKeys(TestCluster cluster) throws IOException {
+        ClusterConfig file = ClusterFile.read(cluster.file());
+        Path keys = Path.of(file.security().dir(), "nodes");
+        Files.copy(
+                keys.resolve(file.nodes(Role.SERVER).getFirst().name() + ".pem"),
+                keys.resolve("unlisted.pem"),
+                StandardCopyOption.COPY_ATTRIBUTES);
+        LocalNode server =
+                cluster.local().nodes(node -> node.role() == Role.SERVER).getFirst();
+        ClusterConfig unlisted = new ClusterConfig(
+                file.id(), file.nodes(), new SecurityConfig(file.security().dir(), "unlisted", true));
+        Call describe =
+                Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
+        try (NettyTransport transport = new NettyTransport(unlisted, 1)) {
+            Predicate<NodeConfig> answers = node -> transport
+                    .call(node.role() == Role.LOG ? node.guardAddress() : node.address(), describe, 10_000)
+                    .handle((_, failure) ->
+                            failure == null || TarnException.from(failure).code() == ErrorCode.INVALID)
+                    .join();
+            List<NodeConfig> nodes = file.nodes().stream()
+                    .filter(node -> node.role() != Role.GATEWAY)
+                    .toList();
+            await().atMost(PATIENCE)
+                    .until(() ->
+                            cluster.tarn("status").get("upgrade").toString().contains("tarn security renew"));
+            assertThat(nodes).allMatch(answers);
+
+            cluster.tarn("security", "renew");
+            await().atMost(PATIENCE).until(() -> nodes.stream().noneMatch(answers));
+            assertThat(cluster.tarn("status").get("format").asInt()).isEqualTo(6);
+
+            // No controller can tell it the format now.
+            List<LocalNode> controllers = cluster.local().nodes(node -> node.role() == Role.CONTROLLER);
+            cluster.local().kill(controllers);
+            cluster.local().kill(List.of(server));
+            cluster.local().start(List.of(server), Duration.ZERO);
+            await().atMost(PATIENCE)
+                    .untilAsserted(
+                            () -> assertThat(transport.call(server.config().address(), describe, 10_000))
+                                    .failsWithin(PATIENCE)
+                                    .withThrowableThat()
+                                    .withMessageContaining("tarn security renew"));
+            cluster.local().up();
         }
     }
 

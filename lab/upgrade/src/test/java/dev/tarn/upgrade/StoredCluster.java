@@ -129,6 +129,17 @@ final class StoredCluster implements AutoCloseable {
         return result;
     }
 
+    /** The command must fail. Returns its message. */
+    String refusal(ProcessBuilder command) {
+        CommandResult result = CommandRunner.run(prepare(command), "");
+        assertThat(result.exitCode()).as("%s", result).isNotZero();
+        return result.stderr();
+    }
+
+    String cut(String dataset) {
+        return run(Release.THIS.tarn("cut", dataset)).stdout().strip();
+    }
+
     JsonNode tarn(Release release, String... args) {
         return run(release.tarn(ObjectArrays.concat("--json", args))).json();
     }

@@ -1,9 +1,12 @@
 package dev.tarn.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.protocol.config.ClusterFile;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -33,6 +36,11 @@ class StoredReleasesIT {
     }
 
     @Test
+    void format5OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(5);
+    }
+
+    @Test
     void format1KeepsItsCertificates() throws Exception {
         keepsItsCertificatesAndIds(1);
     }
@@ -50,6 +58,11 @@ class StoredReleasesIT {
     @Test
     void format4KeepsItsCertificatesAndIds() throws Exception {
         keepsItsCertificatesAndIds(4);
+    }
+
+    @Test
+    void format5KeepsItsCertificatesAndIds() throws Exception {
+        keepsItsCertificatesAndIds(5);
     }
 
     private static void opensWholeAndIsRebuiltAlike(int format) throws Exception {
@@ -88,6 +101,9 @@ class StoredReleasesIT {
             }
             if (format >= 4) {
                 restoreFedDatasets(datasets, expected);
+            }
+            if (format >= 5) {
+                goOnFromFormat5(datasets);
             }
         }
     }
@@ -148,6 +164,31 @@ class StoredReleasesIT {
         datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
     }
 
+    /** A backup's event times, marks and erasures still count, and a stored rewind no longer dates a push. */
+    private static void goOnFromFormat5(Datasets datasets) throws Exception {
+        StoredCluster cluster = datasets.cluster();
+        datasets.write("timed", Datasets.lateEvents());
+        datasets.assertRows("timed", "{'n':21}", "{'n':3}");
+        cluster.tarn("restore", "timed", "timed.backup", "--confirm");
+        datasets.assertRows("timed", "{'n':11}", "{'n':3}");
+        datasets.write("timed", Datasets.lateEvents());
+        datasets.assertRows("timed", "{'n':21}", "{'n':3}");
+
+        cluster.tarn("restore", "counted", "counted.backup", "--confirm");
+        datasets.assertRows("counted", "{'n':1011}", "{'n':11}");
+        datasets.write("counted", Datasets.THOUSAND);
+        cluster.tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
+        datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
+
+        cluster.tarn("restore", "heir", "heir.backup", "--confirm");
+        datasets.assertRows("heir", "{'n':1}", "{'n':1}", "null", "null");
+
+        assertThat(cluster.refusal(Release.THIS.tarn("push", "rewound", datasets.fourKeys(4))))
+                .contains("--as-of");
+        cluster.tarn("push", "rewound", datasets.fourKeys(4), "--as-of", cluster.cut("rewound"));
+        datasets.assertRows("rewound", "{'n':4}", "{'n':4}");
+    }
+
     /** Both last only a while, so this one runs a moment after the kill. */
     private static void keepsItsCertificatesAndIds(int format) throws Exception {
         try (StoredCluster cluster = StoredCluster.of(format)) {
@@ -157,23 +198,44 @@ class StoredReleasesIT {
             cluster.upWithCertificates("rows");
             assertThat(cluster.tarn("get", "rows", "3", "777").get("values").toString())
                     .isEqualTo("[{\"n\":3,\"text\":\"set\"},{\"n\":777,\"text\":\"second\"}]");
+            renewCertificates(cluster);
             if (format >= 2) {
-                repeatAnId(cluster, "new", 117);
+                // The id of "merged" is too old in the fixture that took longest to fill.
+                Repeat repeat = format >= 5
+                        ? new Repeat("counted", 0, "n", "thousand", 1111)
+                        : new Repeat("merged", 1, "visits", "once", 116);
+                repeatAnId(cluster, repeat, "new", 1);
                 cluster.wipeServers();
-                repeatAnId(cluster, "newer", 118);
+                repeatAnId(cluster, repeat, "newer", 2);
             }
         }
     }
 
-    private static void repeatAnId(StoredCluster cluster, String newId, int visits) throws Exception {
-        cluster.upWithCertificates("merged");
+    private static void renewCertificates(StoredCluster cluster) {
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            JsonNode status = cluster.tarn("status");
+            assertThat(status.get("format").asInt()).isEqualTo(5);
+            assertThat(status.get("upgrade").toString()).contains("tarn security renew");
+        });
+        cluster.tarn("security", "renew");
+        await().atMost(Duration.ofMinutes(2))
+                .untilAsserted(() ->
+                        assertThat(cluster.tarn("status").get("format").asInt()).isEqualTo(6));
+    }
+
+    /** A stored addition with an id, and the sum that its field has. */
+    private record Repeat(String dataset, int key, String field, String id, int sum) {}
+
+    private static void repeatAnId(StoredCluster cluster, Repeat repeat, String newId, int added) throws Exception {
+        cluster.upWithCertificates(repeat.dataset);
+        String row = "{'id':" + repeat.key + ",'" + repeat.field + "':%d,'event':'%s'}";
         String again = new Datasets(cluster)
-                .file(
-                        "again.jsonl",
-                        Stream.of(
-                                "{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'" + newId + "'}"));
-        cluster.tarn("write", "merged", again, "--add=visits", "--id=event", "--feed=" + newId, "--run=1");
-        cluster.tarn("export", "merged", newId + ".jsonl");
-        assertThat(cluster.dir.resolve(newId + ".jsonl")).content().contains("\"visits\":" + visits + ",");
+                .file("again.jsonl", Stream.of(row.formatted(100, repeat.id), row.formatted(1, newId)));
+        cluster.tarn(
+                "write", repeat.dataset, again, "--add=" + repeat.field, "--id=event", "--feed=" + newId, "--run=1");
+        cluster.tarn("export", repeat.dataset, newId + ".jsonl");
+        assertThat(cluster.dir.resolve(newId + ".jsonl"))
+                .content()
+                .containsPattern("\"" + repeat.field + "\":" + (repeat.sum + added) + "[,}]");
     }
 }

@@ -117,7 +117,7 @@ final class Refusals implements BrokerRules {
     public Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records) {
         TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
-                .or(() -> UnstampedWrites.objection(partition, records))
+                .or(() -> OldWriters.objection(node.state(), partition, records))
                 .or(() -> node.fence().objection(LossFence.End.of(log), records))
                 .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))

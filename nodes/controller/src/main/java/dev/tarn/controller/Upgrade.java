@@ -1,11 +1,13 @@
 package dev.tarn.controller;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
@@ -24,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class Upgrade {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
 
-    /** A node that is down for longer holds nothing up. If it returns unchanged, it is turned away. */
+    /** A node that is down for longer holds nothing up, unless it has replicas. If it returns unchanged, it is turned away. */
     private static final long PATIENCE_MS = 30_000;
 
     /** Time for each node to report or check in twice. */
@@ -49,7 +53,7 @@ final class Upgrade {
     private final Term term;
     private final ControlLog log;
     private final long startedMs;
-    private final Set<String> heard = new HashSet<>();
+    private final Set<String> newNodes = new HashSet<>();
     private final Laggards oldNodes = new Laggards();
     private final Laggards unstatedRoles = new Laggards();
     private String lastObstacle = "";
@@ -91,8 +95,13 @@ final class Upgrade {
     }
 
     private void noteRelease(String node, int knownFormat, long nowMs) {
-        heard.add(node);
-        oldNodes.note(node, knownFormat < ControlFold.FORMAT, nowMs);
+        boolean isOld = knownFormat < ControlFold.FORMAT;
+        oldNodes.note(node, isOld, nowMs);
+        if (isOld) {
+            newNodes.remove(node);
+        } else {
+            newNodes.add(node);
+        }
     }
 
     void vote(RegionProgress.Builder progress, long nowMs) {
@@ -118,22 +127,40 @@ final class Upgrade {
 
     private List<String> waits(long nowMs) {
         boolean patient = nowMs - startedMs < PATIENCE_MS;
+        Set<String> old = oldNodes.at(nowMs);
+        Supplier<Set<String>> holders = Suppliers.memoize(this::serversWithReplicas);
         List<String> silent = Stream.concat(
                         States.servers(log.state(), term.region()).stream()
-                                .filter(server -> server.getUp() || patient)
+                                .filter(server -> !newNodes.contains(server.getName()))
+                                .filter(server -> server.getUp()
+                                        || patient
+                                        || holders.get().contains(server.getName()))
                                 .map(Server::getName),
-                        logNodes().filter(_ -> patient))
-                .filter(node -> !heard.contains(node))
+                        logNodes().filter(node -> patient && !newNodes.contains(node)))
+                .filter(node -> !old.contains(node))
                 .toList();
         return Stream.of(
-                        sentence("These nodes run release 0.5.0: %s. Restart them on this release", oldNodes.at(nowMs)),
+                        sentence("These nodes run release 0.5.0: %s. Restart them on this release", old),
                         sentence(
                                 "The certificates of these nodes state no role: %s. Run `tarn security renew`, and copy the new files"
                                         + " to the nodes",
                                 unstatedRoles.at(nowMs)),
-                        sentence("These nodes have yet to say which release they run: %s", silent))
+                        sentence(
+                                "These nodes have yet to report on this release: %s. Start them, or remove a lost server with `tarn server remove NODE`",
+                                silent))
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** Such a server may only be cut off, and would go on judging writes by the last release's rules. */
+    private Set<String> serversWithReplicas() {
+        return log.state().getDatasetsMap().values().stream()
+                .flatMap(dataset -> dataset
+                        .getPlacementsOrDefault(term.region(), RegionPlacement.getDefaultInstance())
+                        .getPartitionsList()
+                        .stream())
+                .flatMap(line -> Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
+                .collect(Collectors.toSet());
     }
 
     private static Optional<String> sentence(String form, Collection<String> nodes) {

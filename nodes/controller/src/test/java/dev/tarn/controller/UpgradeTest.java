@@ -177,6 +177,29 @@ class UpgradeTest {
     }
 
     @Test
+    void aSilentServerHoldsItBackOnlyWhileItHasReplicas() {
+        holdInTheLastFormat();
+        cluster.run(create());
+        cluster.loop.runFor(1_000);
+        // With most of a region down, no replica is moved.
+        List<String> silent = List.of("west-s1", "west-s2", "west-s3");
+        silent.forEach(name -> cluster.oldServers.put(name, LAST));
+        cluster.loop.runFor(1_000);
+        cluster.paused.addAll(silent);
+        cluster.loop.runFor(120_000);
+        assertThat(format()).isEqualTo(LAST);
+        assertThat(UpgradeWaits.of(cluster.state()))
+                .singleElement()
+                .asString()
+                .contains("west-s1", "tarn server remove");
+
+        cluster.oldServers.keySet().retainAll(List.of("west-s3"));
+        cluster.paused.removeAll(List.of("west-s1", "west-s2"));
+        cluster.loop.runUntil(120_000, () -> format() == ControlFold.FORMAT);
+        assertThat(cluster.dataset().getPlacementsOrThrow("west").toString()).doesNotContain("west-s3");
+    }
+
+    @Test
     void aRestoreOfTheLastReleaseHoldsItBackUntilItEnds() {
         holdInTheLastFormat();
         cluster.run(create());

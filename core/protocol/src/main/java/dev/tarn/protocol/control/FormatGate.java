@@ -42,9 +42,13 @@ public final class FormatGate {
     public static void admit(ClusterState state, Command command) {
         requireOpen(state);
         requireUnderstood(state, command);
-        if (States.inFormat(state, ControlFold.FORMAT)) {
+        if (refusesOldLoads(state)) {
             OldPrograms.refuseLoad(command);
         }
+    }
+
+    public static boolean refusesOldLoads(ClusterState state) {
+        return States.inFormat(state, ControlFold.FORMAT);
     }
 
     /** For a sender too, since a controller of the last release would ignore what it doesn't know in a command, and carry out the rest. */

@@ -25,11 +25,15 @@ public final class OldPrograms {
     static void refuseLoad(Command command) {
         boolean beginsLoad = command.hasBeginPush() || command.hasPutFeed() || command.hasCarryIds();
         if (beginsLoad && command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    "This program is of release 0.5.0, which can no longer begin a push, a restore or a feed. Nothing was changed."
-                            + " Run it again with release 0.6.0");
+            throw refusalOfLoad();
         }
+    }
+
+    public static TarnException refusalOfLoad() {
+        return new TarnException(
+                ErrorCode.INVALID,
+                "This program is of release 0.5.0, which can no longer begin a push or a restore, or run a feed. Run it again with"
+                        + " release 0.6.0. A feed then goes on where it stopped");
     }
 
     /** Whether the holder of that position is from before 0.5.0. */
