@@ -30,7 +30,7 @@ final class ExpectedFailure implements InvocationInterceptor {
             throw new TestAbortedException(name + " did not show in this run");
         }
         throw new AssertionError(
-                name + " no longer shows. If it is fixed, remove @KnownBug and its line in the README.");
+                name + " no longer shows. If it is fixed, remove @KnownBug and its line in docs/known-issues.md.");
     }
 
     @Override

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Test
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** The bug's id among the README's known issues. */
+    /** The bug's id in docs/known-issues.md. */
     String value();
 
     /** Text that only the expected failure's message has, such as the description given to AssertJ's {@code as}. */
