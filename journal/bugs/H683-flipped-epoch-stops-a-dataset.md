@@ -22,3 +22,7 @@ Its brokers pass such an epoch on. So there a reader believes a lone batch's new
 
 **Tests.** `ReadPositionTest.aLoneBatchsFlippedEpochSpoilsNoLaterOne`, which was an expected failure, and two more cases there. `StockBrokersIT` flips the bit under a stock broker. Its control, a reader
 that trusts the broker as all did before, gets the wrong epoch.
+
+## Ended in 0.6.0
+
+An existing Kafka is [no longer a log](../only-log-nodes.md), so the second fetch and its tests are gone. Log nodes check the epochs themselves.

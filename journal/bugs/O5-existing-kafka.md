@@ -48,3 +48,7 @@ But three other cases of `LostRecordsTest` fail, because a replica never serves.
 - No replica can notice the loss of a write that none had read.
 
 An exact fix must hold each acknowledgement until servers in two regions have the write on disk. That is a second log, and was not built. The bug stays open.
+
+## Ended in 0.6.0
+
+The mode is gone. [Only log nodes](../only-log-nodes.md) has the decision and the test of the move.

@@ -52,3 +52,6 @@ Recording only the uses would not do, since a dataset that is made again has no 
 
 **Test.** `StayingConfirmationsIT`, `DoubtsTest` and `MisreadMessagesTest.aConfirmationCoversNoLaterRunOfBadMessages`. The last replaces the expected failure, in which both runs were in the topic before the confirmation.
 
+## Ended in 0.6.0
+
+The records of doubts in feeds and checkpoints are gone. A [confirmation](../confirmations.md) names its incident, also in `push`.

@@ -15,3 +15,7 @@ HTTP has only the confirmation of a dataset's deletion, which lifts nothing else
 The second script passes a bare `--confirm`, which keeps its meaning, so it still shows a double count. `trials/bugs/S609-confirmed-hole-lifts-feed-checks.py` stands in for it, and follows the refusal's advice.
 
 **The bare option** is no open bug. It is the user's word that every check is lifted, release 0.4.0 documents it so, and the issue that asked for names requires that it keeps that meaning. No message advises it. `DoubtsTest.aBareConfirmationKeepsItsMeaning` holds `ingest` to that.
+
+## Ended in 0.6.0
+
+The bare option is refused, and a check about one incident takes a state. See [confirmations](../confirmations.md).

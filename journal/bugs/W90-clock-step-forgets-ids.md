@@ -106,3 +106,7 @@ It ran on Kafka's own files, with the replicas' rule applied to what was saved, 
 A loader holds such a replay back, but by the log's time, so the step ends its wait. The refusal is all that then keeps the order, and an acknowledged write that is lost
 is worse than one that counts twice. Dropping only additions, to keys with no other write since the step, would be safe from this. Each leader would have to track those keys, also across
 an election, and the ids' true ages, and all other writes would stay as they are. That was not built.
+
+## Ended in 0.6.0
+
+What was left of it needed an existing Kafka, which is [no longer a log](../only-log-nodes.md).

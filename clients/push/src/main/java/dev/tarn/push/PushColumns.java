@@ -1,5 +1,7 @@
 package dev.tarn.push;
 
+import java.util.Objects;
+import com.google.common.collect.Maps;
 import static dev.tarn.records.ColumnPaths.isWithin;
 import static dev.tarn.records.ColumnPaths.lacking;
 
@@ -56,13 +58,14 @@ public final class PushColumns {
 
     /** Refuses an input that lacks a served column, unless that is confirmed. The map gives each input's name. */
     public void check(Map<Schema, String> inputs, Confirmed confirmed) {
-        inputs.forEach((input, name) -> {
-            List<String> served = add(input);
-            if (!served.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
-                throw refusal(name, served, added(input));
-            }
-        });
-        if (!confirmed.has(Check.STREAMED_COLUMN) && known.currentId() != 0) {
+        // One confirmation covers all inputs, so the refusal names every column that any of them lacks.
+Map<Schema, List<String>> lacks = Maps.filterValues(Maps.toMap(inputs.keySet(), this::add), served -> !served.isEmpty());
+if (!lacks.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
+Schema first = lacks.keySet().iterator().next();
+List<String> all = lacks.values().stream().flatMap(List::stream).distinct().toList();
+throw refusal(all.equals(lacks.get(first)) ? Objects.requireNonNull(inputs.get(first)) : "Some of the input", all, added(first));
+}
+if (!confirmed.has(Check.STREAMED_COLUMN) && known.currentId() != 0) {
             checkStream(inputs.keySet().stream()
                     .flatMap(input -> lacking(known.newestValue(), input).stream())
                     .toList());
