@@ -1,11 +1,10 @@
 package dev.tarn.push;
 
-import java.util.Objects;
-import com.google.common.collect.Maps;
 import static dev.tarn.records.ColumnPaths.isWithin;
 import static dev.tarn.records.ColumnPaths.lacking;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
@@ -21,6 +20,7 @@ import dev.tarn.records.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -59,13 +59,18 @@ public final class PushColumns {
     /** Refuses an input that lacks a served column, unless that is confirmed. The map gives each input's name. */
     public void check(Map<Schema, String> inputs, Confirmed confirmed) {
         // One confirmation covers all inputs, so the refusal names every column that any of them lacks.
-Map<Schema, List<String>> lacks = Maps.filterValues(Maps.toMap(inputs.keySet(), this::add), served -> !served.isEmpty());
-if (!lacks.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
-Schema first = lacks.keySet().iterator().next();
-List<String> all = lacks.values().stream().flatMap(List::stream).distinct().toList();
-throw refusal(all.equals(lacks.get(first)) ? Objects.requireNonNull(inputs.get(first)) : "Some of the input", all, added(first));
-}
-if (!confirmed.has(Check.STREAMED_COLUMN) && known.currentId() != 0) {
+        Map<Schema, List<String>> lacks =
+                Maps.filterValues(Maps.toMap(inputs.keySet(), this::add), served -> !served.isEmpty());
+        if (!lacks.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
+            Schema first = lacks.keySet().iterator().next();
+            List<String> all =
+                    lacks.values().stream().flatMap(List::stream).distinct().toList();
+            throw refusal(
+                    all.equals(lacks.get(first)) ? Objects.requireNonNull(inputs.get(first)) : "Some of the input",
+                    all,
+                    added(first));
+        }
+        if (!confirmed.has(Check.STREAMED_COLUMN) && known.currentId() != 0) {
             checkStream(inputs.keySet().stream()
                     .flatMap(input -> lacking(known.newestValue(), input).stream())
                     .toList());

@@ -41,15 +41,15 @@ class PushColumnsTest {
     }
 
     @Test
-void aRefusalNamesAllThatItsConfirmationWouldLetGo() {
-push(row("id", "score", "n"), false);
-Map<Schema, String> parts = Map.of(row("id", "n"), "first", row("id", "score"), "second");
-assertThatThrownBy(() -> new PushColumns(dataset, dataset, paths -> {}).check(parts, Confirmed.NONE))
-.hasMessageContainingAll("'score'", "'n'", "--confirm=missing-column@");
-}
+    void aRefusalNamesAllThatItsConfirmationWouldLetGo() {
+        push(row("id", "score", "n"), false);
+        Map<Schema, String> parts = Map.of(row("id", "n"), "first", row("id", "score"), "second");
+        assertThatThrownBy(() -> new PushColumns(dataset, dataset, paths -> {}).check(parts, Confirmed.NONE))
+                .hasMessageContainingAll("'score'", "'n'", "--confirm=missing-column@");
+    }
 
-@Test
-void looksInsideListsOfRecords() {
+    @Test
+    void looksInsideListsOfRecords() {
         push(withItems("a", "b"), false);
         assertThatThrownBy(() -> push(withItems("a"), false)).hasMessageContaining("'items.b'");
     }

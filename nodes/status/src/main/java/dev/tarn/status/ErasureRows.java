@@ -10,7 +10,7 @@ import java.util.List;
 public final class ErasureRows {
     private ErasureRows() {}
 
-    /** @param others the datasets with the same key columns that the call has left alone */
+    /** The others are the datasets with the same key columns that the call has left alone. */
     public static ObjectNode saved(long number, Session session, List<String> others) {
         ObjectNode row =
                 JsonNodeFactory.instance.objectNode().put("erasure", number).put("session", session.token());

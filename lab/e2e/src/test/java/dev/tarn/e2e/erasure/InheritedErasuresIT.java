@@ -334,21 +334,21 @@ class InheritedErasuresIT {
     }
 
     /** An export can't know of what happens after it. */
-@Test
-void anotherClusterLearnsOfAnErasureAfterTheExportOnlyFromTheSavedLedger() throws IOException {
-String early = asIfForeign(export(load("before-any"), "avro", "--batch=1"));
-String ledger = dir.resolve("later.ledger").toString();
-cluster.tarn("erase", "before-any", "a", "--only");
-cluster.tarn("erase", "before-any", "--save-ledger", ledger);
+    @Test
+    void anotherClusterLearnsOfAnErasureAfterTheExportOnlyFromTheSavedLedger() throws IOException {
+        String early = asIfForeign(export(load("before-any"), "avro", "--batch=1"));
+        String ledger = dir.resolve("later.ledger").toString();
+        cluster.tarn("erase", "before-any", "a", "--only");
+        cluster.tarn("erase", "before-any", "--save-ledger", ledger);
 
-cluster.tarn("push", create("unaware"), early);
-assertThat(served("unaware")).isEqualTo("abcd");
-cluster.tarn("erase", "unaware", "--ledger", ledger);
-assertThat(served("unaware")).isEqualTo("bcd");
-}
+        cluster.tarn("push", create("unaware"), early);
+        assertThat(served("unaware")).isEqualTo("abcd");
+        cluster.tarn("erase", "unaware", "--ledger", ledger);
+        assertThat(served("unaware")).isEqualTo("bcd");
+    }
 
-@Test
-void aSavedLedgerIsNotReplacedByAShorterOneAndSettlesTheDoubt() throws IOException {
+    @Test
+    void aSavedLedgerIsNotReplacedByAShorterOneAndSettlesTheDoubt() throws IOException {
         String ledger = dir.resolve("saved.ledger").toString();
         cluster.tarn("erase", load("saved"), "a", "--only");
         cluster.tarn("erase", "saved", "--save-ledger", ledger);

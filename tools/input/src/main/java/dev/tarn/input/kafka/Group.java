@@ -44,7 +44,7 @@ final class Group {
     /**
      * @param partitions how many the topic has now; throws unless it still has its id
      * @param mayCommit see {@link FirstRun#admits}
-     * @param confirmed whether to go on from the offsets of an earlier dataset of this name
+     * @param incidents says whether to go on from the offsets of an earlier dataset of this name
      */
     record Checks(IntSupplier partitions, Predicate<Boolean> mayCommit, Incidents incidents, Restore restore) {}
 

@@ -339,7 +339,8 @@ final class Screen {
             stopOnce(
                     Check.UNREADABLE_AVRO,
                     message,
-                    failure.getMessage() + ". If the message is damaged, drop it and all such that the topic has now, with --skip-bad ");
+                    failure.getMessage()
+                            + ". If the message is damaged, drop it and all such that the topic has now, with --skip-bad ");
         }
         run.ifPresent(start -> stopOnce(
                 Check.BAD_RUN,

@@ -94,7 +94,7 @@ class MisreadMessagesTest implements Screen.Schemas {
             for (int i = 0; i < 50; i++) {
                 send("a", i < 25 ? "junk" : "{'n':1}");
             }
-            kept = kept.and(adviceAt(50 * incident, kept));
+            kept = kept.and(adviceAt(50L * incident, kept));
             assertThat(feed(kept)).hasSize(25 * (incident + 1));
         }
     }
