@@ -158,12 +158,14 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Whether a sender must ask for its {@link FeedMarks} before it sends anything a second time. */
     public boolean mayLackMarks() {
-        // A loss may have taken the marks with which a restore began the epoch.
-        return mayLackMarks(feed, generation) || (feed.hasMarksFrom() && generation > 0);
+        return mayLackMarks(feed, generation);
     }
 
     static boolean mayLackMarks(FeedOrBuilder feed, long generation) {
-        return feed.getTrust() != Feed.Trust.WHOLE && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0);
+        // A loss may have taken the marks with which a restore began the epoch.
+        return (feed.hasMarksFrom() && generation > 0)
+                || (feed.getTrust() != Feed.Trust.WHOLE
+                        && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0));
     }
 
     /** If not, writes that the log has acknowledged since may not have counted. */

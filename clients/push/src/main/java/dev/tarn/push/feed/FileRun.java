@@ -98,7 +98,8 @@ public record FileRun(String digits, long checksum) {
         return refusal(
                 feed,
                 "has had run " + highest + ", and run " + number() + " is lower. A run that finished needs no retry."
-                        + " If this input is a backfill that was never written, " + underAnotherName(feed));
+                        + " If this input was never written, or a restore has discarded all of it, "
+                        + underAnotherName(feed));
     }
 
     private String underAnotherName(FeedOrBuilder feed) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
@@ -68,6 +69,17 @@ class FileRunTest {
         write("6", 7);
         assertThat(feed.getEpoch()).isEqualTo(2);
         assertThat(feed.getTrust()).isNotEqualTo(Feed.Trust.LOST);
+    }
+
+    @Test
+    void aNewRunDoesNotRestOnARestoresMarksThatALossMayHaveTaken() {
+        write("5", 7);
+        feed = feed.toBuilder().setMarksFrom(MarksFrom.getDefaultInstance()).build();
+        write("6", 7);
+        assertThat(feed.getEpoch()).isOne();
+        dataset.setLossesAccepted(1);
+        write("7", 7);
+        assertThat(feed.getEpoch()).isEqualTo(2);
     }
 
     @Test
