@@ -8,7 +8,7 @@ import os, pathlib, sys
 
 SHARED, OWN = pathlib.Path("../shared/bugs").resolve(), pathlib.Path(__file__).resolve().parent
 FEED = '"--feed", "hourly"'
-FIRST = {FEED: FEED + ', "--run", 1'}
+FIRST = {FEED: FEED + ', "--run", "1"'}
 COPIES = {
     "W665": (SHARED / "admitted/late_rerun_counts_twice.py", {'"--id", "event"': f'"--id", "event", {FEED}, "--run", 1'}),
     "S23": (SHARED / "loading/derived_ids_collide.py", {'"--id", "event"': f'"--id", "event", {FEED}, "--run", 1'}),

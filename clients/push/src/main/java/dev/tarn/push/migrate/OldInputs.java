@@ -57,7 +57,7 @@ public final class OldInputs {
 
     private static void requireOtherBytes(Feed old, FileRun run, boolean isFirst) {
         boolean isLast = endsWithBytesOf(old, run);
-        if (isLast && old.getUnfinished() && FeedRules.isUnnamed(old)) {
+        if (isLast && old.getUnfinished() && FeedRules.isUnnamed(old) && old.getTrust() != Feed.Trust.LOST) {
             throw FileRun.refusal(
                     old,
                     "has some of this input, from an earlier release. Finish it with --feed " + old.getName()
