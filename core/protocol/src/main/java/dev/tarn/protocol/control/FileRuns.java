@@ -24,7 +24,7 @@ public final class FileRuns {
         return List.of(run, Long.MAX_VALUE);
     }
 
-    /** @param positions the feed's mark in each partition */
+    /** Whether the feed's mark has reached the run's end in each partition. */
     public static boolean haveAllOf(long run, List<List<Long>> positions) {
         return positions.stream().allMatch(position -> MarkTable.ORDER.compare(position, end(run)) >= 0);
     }
