@@ -336,10 +336,10 @@ class InheritedErasuresIT {
     /** An export can't know of what happens after it. */
     @Test
     void anotherClusterLearnsOfAnErasureAfterTheExportOnlyFromTheSavedLedger() throws IOException {
-        String early = asIfForeign(export(load("before-any"), "avro", "--batch=1"));
+        String early = asIfForeign(export(load("sooner"), "avro", "--batch=1"));
         String ledger = dir.resolve("later.ledger").toString();
-        cluster.tarn("erase", "before-any", "a", "--only");
-        cluster.tarn("erase", "before-any", "--save-ledger", ledger);
+        cluster.tarn("erase", "sooner", "a", "--only");
+        cluster.tarn("erase", "sooner", "--save-ledger", ledger);
 
         cluster.tarn("push", create("unaware"), early);
         assertThat(served("unaware")).isEqualTo("abcd");
@@ -361,7 +361,7 @@ class InheritedErasuresIT {
         assertThat(served("saved")).isEqualTo("bcd");
     }
 
-    /** Gives the export the id and name of a dataset that this cluster never had. */
+    /** Gives the export the id and name of a dataset that this cluster never had. The old name must have six letters too. */
     private static String asIfForeign(String export) throws IOException {
         Path file = Path.of(export);
         try (InputFiles files = InputFiles.find(List.of(file))) {
