@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import dev.tarn.e2e.support.ExpectedRows;
 import dev.tarn.local.Installation;
 import dev.tarn.testing.TestCluster;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The main job on real data: two nightly batches with a stream between them, and a rollback. */
 @Tag("long")
@@ -21,6 +23,9 @@ class PeopleYouMayKnowIT {
             .resolve("../../shared/samples/people-you-may-know")
             .normalize();
     private static final String DATASET = "people-you-may-know";
+
+    @TempDir
+    Path dir;
 
     @Test
     void updatesSurviveASwapAndARollback() throws IOException {
@@ -48,12 +53,12 @@ class PeopleYouMayKnowIT {
         cluster.tarn("verify", DATASET);
     }
 
-    private static JsonNode push(TestCluster cluster, String night, int hoursAgo) {
-        return cluster.tarn(
-                "push",
-                DATASET,
-                SAMPLES.resolve(night).toString(),
-                "--as-of",
-                TestCluster.ago(Duration.ofHours(hoursAgo)));
+    /** Pushes a new copy, as a job would. The samples' own files may be older than the as-of time. */
+    private JsonNode push(TestCluster cluster, String night, int hoursAgo) throws IOException {
+        Path output = Files.createDirectory(dir.resolve(night));
+        for (Path file : MoreFiles.listFiles(SAMPLES.resolve(night))) {
+            Files.copy(file, output.resolve(file.getFileName()));
+        }
+        return cluster.tarn("push", DATASET, output.toString(), "--as-of", TestCluster.ago(Duration.ofHours(hoursAgo)));
     }
 }

@@ -149,7 +149,8 @@ class ReleasesIT {
                 .toString();
         cluster.tarn("push", name, stray, "--canary=west");
 
-        for (String[] other : new String[][] {{"write", name, stray}, {"push", name, stray}, {"erase", name, "1"}}) {
+        for (String[] other :
+                new String[][] {{"write", name, stray}, {"push", name, stray}, {"erase", name, "1", "--only"}}) {
             assertThat(cluster.run(other).stderr()).as(other[0]).contains("First end that trial");
         }
         cluster.tarn("abort", name);
