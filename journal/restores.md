@@ -61,7 +61,7 @@ The cut can come early only if the marks and ids can be read without the rows. A
 Putting them first would have meant copying all rows once more, since they are known only at the end of the scan. So they follow the rows, and the header says where. That also finds a file that is cut short before any feed waits.
 The items are the same, so release 0.5.0 reads such a file. An older backup is read whole for its marks and for its ids, and its cut comes later.
 
-The time before the cut can't be removed, since even the JVM's start is such a window. The command therefore announces its cut, and names a version that came since it began.
+The time before the cut can't be removed, since even the JVM's start is such a window. The command therefore announces its cut, and stops if a push or patch has been served since it began. Streamed writes of that time are replaced, since a busy dataset always has some.
 
 ### What it costs
 

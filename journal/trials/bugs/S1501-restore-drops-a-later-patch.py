@@ -14,7 +14,7 @@ class One(Plain):
 
 with One() as c:
     def patch():
-        when = ["--as-of", c.run("cut", NAME).stdout.strip()] if STREAMED else []
+        when = ["--as-of", c.run("cut", NAME).stdout.strip()]
         c.push([{"id": "patched", "n": 2}], "--patch", *when)
         setup(until(lambda: c.get("patched")["values"] == [{"n": 2}], 10), "the patch isn't served")
 

@@ -14,9 +14,11 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.feed.FeedRewind;
@@ -41,6 +43,7 @@ public final class RestoreJob {
     /**
      * One dataset's share.
      *
+     * @param dataset as it was when the process began
      * @param backup as {@link BackupIds#finish} gave it, since the ids must be in the stream before the cut
      * @param feeds empty if they are to go on where they are
      * @param bytes the backup's size, or 0 if unknown
@@ -94,8 +97,25 @@ public final class RestoreJob {
                         fields -> PushJob.begin(client, part.name(), AsOf.restoring(part.backup, fields), part.bytes))
                 .thenApply(push -> {
                     pushes.add(push);
+                    requireNoPushSince(part.dataset, push.dataset());
                     return push;
                 });
+    }
+
+    /** Reading a backup's marks and ids takes a while, and the restore would drop a push or patch of that time. */
+    private static void requireNoPushSince(Dataset start, Dataset atCut) {
+        for (Push push : atCut.getPushesList()) {
+            if (push.getVersion() > States.currentVersion(start).getNumber()
+                    && push.getStage() == Push.Stage.ACTIVATED
+                    && PushKind.of(push).makesVersion()
+                    && !push.getOfRestore()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A push or patch became version " + push.getVersion() + " of "
+                                + start.getSpec().getName()
+                                + " after the restore's start and before its cut. Nothing is restored. To replace that version too, run the restore again");
+            }
+        }
     }
 
     /** The same record silences the feeds' senders, whose writes would otherwise count after the cut and then be sent again. */

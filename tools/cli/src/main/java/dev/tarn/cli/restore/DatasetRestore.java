@@ -14,7 +14,6 @@ import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.Inheritance;
@@ -79,9 +78,9 @@ final class DatasetRestore {
         try {
             await(restore.hold(confirmed));
             jobs = await(StreamMarks.all(parts.stream().map(restore::begin).toList()));
-            for (int i = 0; i < all.size(); i++) {
-                notes.accept(all.get(i).describeCut(jobs.get(i).dataset()));
-            }
+            all.forEach(one ->
+                    notes.accept("The restore of " + one.dataset.getSpec().getName()
+                            + " has taken its cut: writes and patches from now on are kept."));
             long keys = 0;
             for (int i = 0; i < all.size(); i++) {
                 keys += all.get(i).upload(jobs.get(i), notes);
@@ -111,16 +110,6 @@ final class DatasetRestore {
     private RestoreJob.Part carryIds() {
         return new RestoreJob.Part(
                 dataset, BackupRows.carryIds(client, dataset, backup, export), feeds, files.listedBytes());
-    }
-
-    private String describeCut(Dataset begun) {
-        long version = States.currentVersion(begun).getNumber();
-        return "The restore of " + dataset.getSpec().getName()
-                + " has taken its cut: writes and patches from now on are kept."
-                + (version == States.currentVersion(dataset).getNumber()
-                        ? ""
-                        : " Version " + version + " came before the cut, though after this command began. If a push or"
-                                + " patch made it, run that again after the restore.");
     }
 
     /** Returns the number of keys. */

@@ -45,7 +45,6 @@ class SlowRestoreIT {
 
     private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final TarnClient client = TarnClient.connect(cluster.config(), "east");
-    private final List<String> notes = new ArrayList<>();
 
     @TempDir
     Path dir;
@@ -148,7 +147,7 @@ class SlowRestoreIT {
     /** S1501. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPatchAfterTheCutIsKeptAndOneBeforeItIsNamed(boolean streamed) throws IOException {
+    void aPatchAfterTheCutIsKeptAndOneBeforeItStopsTheRestore(boolean streamed) throws IOException {
         create("slow-patched-" + streamed);
         cluster.tarn("push", name, file("id,n\na,1\nb,1\n"));
         if (streamed) {
@@ -156,10 +155,11 @@ class SlowRestoreIT {
         }
         cluster.tarn("export", name, dir.resolve("all.backup").toString());
 
-        restore(true, () -> patch("a"), () -> patch("b"));
+        assertThatThrownBy(() -> restore(true, () -> patch("a"), () -> {})).hasMessageContaining("became version 2");
+        assertThat(rows()).contains("a=2", "b=1");
 
+        restore(true, () -> patch("b"));
         assertThat(rows()).contains("a=1", "b=2");
-        assertThat(notes).anyMatch(note -> note.contains("Version 2 came before the cut"));
     }
 
     /** H426. */
@@ -258,7 +258,6 @@ class SlowRestoreIT {
                     new DatasetRestore(client, await(client.admin().describe(name)), files, false);
             beforeCut.run();
             DatasetRestore.run(client, List.of(restore), confirmed, note -> {
-                notes.add(note);
                 if (note.contains("writes and patches from now on are kept")) {
                     assertDoesNotThrow(afterCut::run);
                 }
