@@ -141,7 +141,7 @@ final class JudgedDataset {
         return (backup == null ? new SimBackup(null) : backup).part(describe(), false);
     }
 
-    /** @param restore null for a backup that is pushed */
+    /** As a part of that restore, or as a push if there is none. */
     Optional<Written> writeBackup(RestoreJob restore) {
         boolean pushed = restore == null;
         Oracle.Backup saved = backup.meaning;

@@ -97,7 +97,7 @@ final class SimBackup {
         mark.setVersion(version).setStreamed(streamed);
     }
 
-    /** @param rewinds whether the dataset's feeds go back */
+    /** The dataset's feeds go back only if it rewinds. */
     RestoreJob.Part part(Dataset dataset, boolean rewinds) {
         return new RestoreJob.Part(
                 dataset,

@@ -137,7 +137,11 @@ public final class BackupRows {
         return sample;
     }
 
-    /** @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas */
+    /**
+     * Uploads the rows, and seals the layer with the keys that are more than a row.
+     *
+     * @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas
+     */
     public List<TaskResult> write(FilledColumns columns, boolean exact) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         file.readInParallel(Input.threads(), run -> write(run, task, columns));

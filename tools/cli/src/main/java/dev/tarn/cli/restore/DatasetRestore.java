@@ -66,7 +66,7 @@ final class DatasetRestore {
         return export;
     }
 
-    /** @param all one dataset's, or those of all members of a group */
+    /** Restores one dataset, or all members of a group. It undoes a restore that fails. */
     static Result run(TarnClient client, List<DatasetRestore> all, boolean confirmed, Consumer<String> notes)
             throws IOException {
         all.forEach(one -> RestoreRules.requireConfirmed(one.dataset, confirmed));
