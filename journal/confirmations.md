@@ -20,6 +20,8 @@ The refusal prints the state of the incident, and the confirmation repeats it. N
 | A name without its state | Ignore it until the check stops the run. Or refuse it at once | Refuse. An option that does nothing misleads whoever reads the job |
 | Jobs whose patches are often empty | `--expect-rows 0`. Or a standing name | The name `empty-patch`. A broken job counts its own rows as 0 too, so the count would have lifted a check silently |
 
+`hidden-writes` takes the version too. As a standing name beside `--as-of "$(date)"` it would have brought back a time that moves with the push. A job whose files rightly stay unchanged gives a cut.
+
 `missing-column` named only the first file's lack, while its confirmation covered all files. It now names them all.
 
 ## What it costs, and what it leaves

@@ -9,6 +9,7 @@ import dev.tarn.e2e.support.FedDataset;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.testing.Advice;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,7 +63,7 @@ class AwkwardRestoresIT extends FedDataset {
         String push = "push NAME " + backup + " --as-of " + before;
         assertThat(refusal(push)).contains("drop a patch", "--confirm=hidden-writes");
         assertThat(rows()).containsExactlyInAnyOrder("1=2", "2=7");
-        tarn(push + " --confirm=hidden-writes");
+        tarn(push + " " + Advice.flagIn(refusal(push)));
         assertThat(rows()).containsExactly("1=2");
     }
 

@@ -127,7 +127,7 @@ class BackupIT {
                 .containsExactly("0x6291456", "1x6291456", "2x6291456");
         assertThat(cluster.tarn("explain", "whole", "unfinished").findValuesAsText("kind"))
                 .containsExactly("set");
-        cluster.tarn("push", "whole", path("whole.backup"), "--as-of", cluster.cut("whole"), "--confirm=hidden-writes");
+        Advice.follow(cluster, "push", "whole", path("whole.backup"), "--as-of", cluster.cut("whole"));
         write("whole", RecordWrite.set("unfinished", Map.of("b", 3)));
         assertThat(rows("whole").get("unfinished").toString()).contains("\"a\":1,\"b\":3");
     }
@@ -208,7 +208,7 @@ class BackupIT {
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
         assertThat(rows("carried")).containsOnlyKeys("other");
         // No push has had the items, so the next may lack them too.
-        cluster.tarn("push", "carried", night, "--as-of", cluster.cut("carried"), "--confirm=hidden-writes");
+        Advice.follow(cluster, "push", "carried", night, "--as-of", cluster.cut("carried"));
     }
 
     /** S470: an export writes several partitions at once, so these keys' pieces lie among each other. */

@@ -92,7 +92,7 @@ class AsOfIT {
         assertThat(redirected.waitFor()).isOne();
         assertThat(rows()).containsExactly("{'id':1,'n':2}");
 
-        push(old, present, "--confirm=hidden-writes");
+        push(old, present, Advice.flagIn(refusal(old, present)));
         assertThat(rows()).containsExactly("{'id':1,'n':1}");
     }
 

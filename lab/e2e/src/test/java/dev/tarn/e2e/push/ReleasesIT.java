@@ -74,7 +74,7 @@ class ReleasesIT {
                         .stderr())
                 .contains("1000 streamed", "--confirm");
         assertThat(read(east, ReadOptions.in(session))).isEqualTo("0: streamed streamed");
-        push("tiny", "--confirm=key-count@0", "--confirm=hidden-writes");
+        push("tiny", "--confirm=key-count@0");
         assertThat(read(east, ReadOptions.in(session))).isEqualTo("1: tiny tiny");
         cluster.tarn("rollback", name);
         assertThat(read(west, ReadOptions.in(session))).isEqualTo("2: streamed streamed");

@@ -143,7 +143,8 @@ public final class FilePush {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "The push would drop a patch from after its as-of time, which the export lacks. Add "
-                                + Check.HIDDEN_WRITES.flag() + ", and run that patch's job again afterwards");
+                                + Check.HIDDEN_WRITES.flag(job.servedAtStart())
+                                + ", and run that patch's job again afterwards");
             }
             return files;
         });
@@ -177,7 +178,7 @@ public final class FilePush {
                         "The input dates from " + input + ", so it can't have the writes and patches up to " + asOf
                                 + " that the push would hide. Nothing was pushed. Give --as-of the time up to which the"
                                 + " job's input was complete. If nothing has changed since, or you mean to discard it, add "
-                                + Check.HIDDEN_WRITES.flag());
+                                + Check.HIDDEN_WRITES.flag(job.servedAtStart()));
             }
             return input;
         });

@@ -191,7 +191,7 @@ public final class PushCommand extends Subcommand {
         PushJob job = begin(client, files, given);
         FilePush push = newPush(client, job);
         push.deleteIf(deleteIf);
-        if (!confirm.checks().has(Check.HIDDEN_WRITES)) {
+        if (!confirm.checks().has(Check.HIDDEN_WRITES, job.servedAtStart())) {
             if (asOf != null) {
                 // A cut says that earlier writes are to go. Only an export that states its own time can contradict it.
                 push.checkTimeAgainst(Cut.isText(asOf.strip()) ? files::batchTime : files::written);
