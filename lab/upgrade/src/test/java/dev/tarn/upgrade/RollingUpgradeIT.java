@@ -57,11 +57,11 @@ class RollingUpgradeIT {
             process.destroyForcibly().waitFor();
         }
 
-        void awaitRefusal() {
-            await().atMost(PATIENCE).untilAsserted(() -> {
-                assertThat(log).content().contains(REFUSAL);
-                assertThat(process.isAlive()).isFalse();
-            });
+        /** An old feed takes the log's refusal for an outage, so it may go on waiting. */
+        void awaitRefusal() throws InterruptedException {
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(log).content().contains(REFUSAL));
+            process.destroyForcibly().waitFor();
         }
 
         void assertRuns() throws IOException {
@@ -148,7 +148,7 @@ class RollingUpgradeIT {
         expected.ingested += Long.parseLong(cluster.run(old.java(SendEvents.class, cluster.broker()))
                 .stdout()
                 .strip());
-        assertThat(cluster.refusal(datasets.ingest(old, "--once"))).contains(REFUSAL);
+        start("old-ingest", datasets.ingest(old, "--once")).awaitRefusal();
         cluster.run(datasets.ingest(Release.THIS, "--once"));
         cluster.run(Release.THIS.spark(SparkJob.class, "once"));
         expected.sparked = datasets.sparkEvents();
