@@ -1,6 +1,6 @@
 namespace: tarn
 resources: [common.yaml]
-# A new name would restart all regions at once.
+# A new name would outdate every pod.
 generatorOptions: {disableNameSuffixHash: true}
 secretGenerator:
   - name: tarn-trust

@@ -5,6 +5,8 @@ metadata: {name: any}
 spec:
   serviceName: nodes
   podManagementPolicy: Parallel
+  # Kubernetes would roll all sets side by side, and disruption budgets don't apply to that. Use deploy/roll-out.sh.
+  updateStrategy: {type: OnDelete}
   template:
     spec:
       automountServiceAccountToken: false

@@ -68,6 +68,7 @@ import org.slf4j.LoggerFactory;
 
 /** A log node: Kafka, run inside this process once the {@link Guard} has admitted its disk. */
 public final class BrokerNode implements RunningNode {
+    private static final long FORGET_DELETED_MS = 10_000;
     private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     /** Syncs that wait together share one commit of the file system's journal. */
@@ -139,7 +140,9 @@ public final class BrokerNode implements RunningNode {
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         servers = new KnownWitnesses(cluster, state, toServers);
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
-        parts = new NodeParts(
+        WriteRates rates = new WriteRates(layout, state, transport.loop()::nowMs, metrics);
+toServers.loop().repeat(FORGET_DELETED_MS, rates::forgetDeletedDatasets);
+parts = new NodeParts(
                 layout,
                 state,
                 node,
@@ -152,7 +155,7 @@ public final class BrokerNode implements RunningNode {
                 new Syncer(syncs),
                 new DiskReserve(
                         space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
-                new WriteRates(layout, state, transport.loop()::nowMs, metrics),
+                rates,
                 new Notes(disk, health, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
                 acceptedLosses,

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
@@ -24,7 +26,10 @@ final class WriteRates {
     /** A user's heartbeats only take cuts, a few at a time. */
     private static final int USERS_HEARTBEAT_BYTES = 4 << 10;
 
-    private final KafkaLayout layout;
+    private static final String TAKEN = "tarn.log.stream.bytes";
+private static final String REFUSED = "tarn.log.stream.refused.bytes";
+
+private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
     private final LongSupplier nowMs;
     private final MeterRegistry meters;
@@ -61,8 +66,8 @@ final class WriteRates {
                 || take(dataset, bytes);
         String name = dataset.getSpec().getName();
         Tags tags = Tags.of("dataset", name, "user", user);
-        meters.counter("tarn.log.stream.bytes", tags).increment(taken ? bytes : 0);
-        meters.counter("tarn.log.stream.refused.bytes", tags).increment(taken ? 0 : bytes);
+        meters.counter(TAKEN, tags).increment(taken ? bytes : 0);
+        meters.counter(REFUSED, tags).increment(taken ? 0 : bytes);
         return taken
                 ? Optional.empty()
                 : Optional.of(
@@ -70,7 +75,15 @@ final class WriteRates {
                                 + " bytes a second to each log node. Write more slowly, or raise that with `tarn dataset quota`");
     }
 
-    /** A batch of any size gets through while some of the burst is left.  */
+    /** Call it now and then, since an append that races with a deletion can bring a series back. */
+void forgetDeletedDatasets() {
+    Stream.of(TAKEN, REFUSED)
+            .flatMap(name -> meters.find(name).meters().stream())
+            .filter(meter -> !state.get().containsDatasets(requireNonNull(meter.getId().getTag("dataset"))))
+            .forEach(meters::remove);
+}
+
+/** A batch of any size gets through while some of the burst is left.  */
     private synchronized boolean take(Dataset dataset, int bytes) {
         long now = nowMs.getAsLong();
         if (debts.aheadMs(dataset, now) >= BURST_MS) {

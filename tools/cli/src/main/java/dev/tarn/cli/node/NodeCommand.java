@@ -72,7 +72,8 @@ public abstract class NodeCommand extends Subcommand {
     private void start(NodeConfig node, Closer monitors) throws InterruptedException {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
-        ClusterConfig cluster = cluster().asNode(node.name());
+        SlowStart.warning(node, SlowStart.SETTING).ifPresent(log::warn);
+ClusterConfig cluster = cluster().asNode(node.name());
         Enrolment enrolment = new Enrolment(cluster, node);
         enrolment.require();
         MonitoringServer monitoring = monitors.register(new MonitoringServer(node, cluster.security()));
