@@ -12,7 +12,7 @@ public final class ReadTrace {
     private static final int MOST_CALLS = 10_000;
 
     /**
-     * One message to a server. A server of release 0.3.0, and one that gave no answer, have 0 for their own times.
+     * One message to a server. A server that gave no answer has 0 for its own times.
      *
      * @param outcome ANSWERED; UNANSWERED if the read ended first; NOT_SERVING, NO_VERSION or BEHIND if a key was refused; or an
      *     error code

@@ -141,8 +141,8 @@ public final class BrokerNode implements RunningNode {
         servers = new KnownWitnesses(cluster, state, toServers);
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
         WriteRates rates = new WriteRates(layout, state, transport.loop()::nowMs, metrics);
-toServers.loop().repeat(FORGET_DELETED_MS, rates::forgetDeletedDatasets);
-parts = new NodeParts(
+        toServers.loop().repeat(FORGET_DELETED_MS, rates::forgetDeletedDatasets);
+        parts = new NodeParts(
                 layout,
                 state,
                 node,

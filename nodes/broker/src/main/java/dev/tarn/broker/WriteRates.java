@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
+
 import com.google.common.collect.Iterables;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -27,9 +28,9 @@ final class WriteRates {
     private static final int USERS_HEARTBEAT_BYTES = 4 << 10;
 
     private static final String TAKEN = "tarn.log.stream.bytes";
-private static final String REFUSED = "tarn.log.stream.refused.bytes";
+    private static final String REFUSED = "tarn.log.stream.refused.bytes";
 
-private final KafkaLayout layout;
+    private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
     private final LongSupplier nowMs;
     private final MeterRegistry meters;
@@ -76,14 +77,15 @@ private final KafkaLayout layout;
     }
 
     /** Call it now and then, since an append that races with a deletion can bring a series back. */
-void forgetDeletedDatasets() {
-    Stream.of(TAKEN, REFUSED)
-            .flatMap(name -> meters.find(name).meters().stream())
-            .filter(meter -> !state.get().containsDatasets(requireNonNull(meter.getId().getTag("dataset"))))
-            .forEach(meters::remove);
-}
+    void forgetDeletedDatasets() {
+        Stream.of(TAKEN, REFUSED)
+                .flatMap(name -> meters.find(name).meters().stream())
+                .filter(meter -> !state.get()
+                        .containsDatasets(requireNonNull(meter.getId().getTag("dataset"))))
+                .forEach(meters::remove);
+    }
 
-/** A batch of any size gets through while some of the burst is left.  */
+    /** A batch of any size gets through while some of the burst is left.  */
     private synchronized boolean take(Dataset dataset, int bytes) {
         long now = nowMs.getAsLong();
         if (debts.aheadMs(dataset, now) >= BURST_MS) {

@@ -20,8 +20,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class WriteRatesTest {
-    private final KafkaLayout layout = new KafkaLayout(
-            new ClusterConfig("test", List.of(new NodeConfig("log", Role.LOG, "east", "a", "host", "host", 1000, "dir"))));
+    private final KafkaLayout layout = new KafkaLayout(new ClusterConfig(
+            "test", List.of(new NodeConfig("log", Role.LOG, "east", "a", "host", "host", 1000, "dir"))));
     private final ClusterState.Builder state = ClusterState.newBuilder();
     private final MeterRegistry meters = new SimpleMeterRegistry();
     private final WriteRates rates = new WriteRates(layout, state::build, () -> 0, meters);
@@ -35,13 +35,21 @@ class WriteRatesTest {
 
         rates.forgetDeletedDatasets();
 
-        assertThat(meters.getMeters()).map(meter -> meter.getId().getTag("dataset")).containsExactly("kept", "kept");
+        assertThat(meters.getMeters())
+                .map(meter -> meter.getId().getTag("dataset"))
+                .containsExactly("kept", "kept");
         assertThat(meters.get("tarn.log.stream.bytes").counter().count()).isPositive();
     }
 
     private void createAndWrite(String name, long id) {
-        state.putDatasets(name, Dataset.newBuilder().setId(id).setSpec(DatasetSpec.newBuilder().setName(name)).build());
+        state.putDatasets(
+                name,
+                Dataset.newBuilder()
+                        .setId(id)
+                        .setSpec(DatasetSpec.newBuilder().setName(name))
+                        .build());
         MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[10]));
-        assertThat(rates.objection(new TopicPartition(layout.name(Topic.stream(id)), 0), records, "user")).isEmpty();
+        assertThat(rates.objection(new TopicPartition(layout.name(Topic.stream(id)), 0), records, "user"))
+                .isEmpty();
     }
 }

@@ -67,7 +67,7 @@ public final class Cutoff {
         ofPrefix.forget(prefix, nowMs);
     }
 
-    /** For a refusal that no cutoff explains, as from a server of 0.3.0. A few such guesses close the server for a moment. */
+    /** For a refusal that no cutoff explains. A few such guesses close the server for a moment. */
     public void guessAbove(int priority, long prefix, long nowMs) {
         if (priority >= at(prefix, nowMs)) {
             Belief guess = new Belief(priority + GUESS_STEP, nowMs + GUESS_MEMORY_MS, 1);

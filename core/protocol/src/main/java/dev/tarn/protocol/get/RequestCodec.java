@@ -22,10 +22,9 @@ import org.jspecify.annotations.Nullable;
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The request's lowest flag is {@link GetRequest#asStored}, and the next is {@link View.Fields#hiddenToo}. A server of 0.4.0
- * takes either for the first, which means nothing beside a view.
+ * The request's lowest flag is {@link GetRequest#asStored}, and the next is {@link View.Fields#hiddenToo}.
  *
- * <p>The top bit of {@code schemas} is {@link GetRequest#abroad}. The next means nothing, but clients of 0.4.0 set it.
+ * <p>The top bit of {@code schemas} is {@link GetRequest#abroad}. The next is ignored.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */

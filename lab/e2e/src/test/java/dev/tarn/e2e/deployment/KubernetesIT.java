@@ -94,17 +94,19 @@ class KubernetesIT {
     }
 
     /** H1510. {@link RollOutTest} has the script that replaces pods instead. */
-@Test
-void noChangeRestartsAPodAndEachTurnsSlowStartOff() {
-    assertThat(ofKind("StatefulSet")).isNotEmpty().allSatisfy(set -> {
-        assertThat(set.at("/spec/updateStrategy/type").asText()).isEqualTo("OnDelete");
-        JsonNode security = set.at("/spec/template/spec/securityContext");
-        assertThat(security.path("sysctls")).hasToString("[{\"name\":\"net.ipv4.tcp_slow_start_after_idle\",\"value\":\"0\"}]");
-        assertThat(security.path("runAsNonRoot").asBoolean()).isTrue();
-    });
-}
+    @Test
+    void noChangeRestartsAPodAndEachTurnsSlowStartOff() {
+        assertThat(ofKind("StatefulSet")).isNotEmpty().allSatisfy(set -> {
+            assertThat(set.at("/spec/updateStrategy/type").asText()).isEqualTo("OnDelete");
+            JsonNode security = set.at("/spec/template/spec/securityContext");
+            assertThat(security.path("sysctls"))
+                    .hasToString("[{\"name\":\"net.ipv4.tcp_slow_start_after_idle\",\"value\":\"0\"}]");
+            assertThat(security.path("runAsNonRoot").asBoolean()).isTrue();
+        });
+    }
 
-@Test void aGatewayStartsOnItsPodsVolumesAndAnswersUnderItsServicesName() throws Exception {
+    @Test
+    void aGatewayStartsOnItsPodsVolumesAndAnswersUnderItsServicesName() throws Exception {
         String name = "east-gateway-0";
         JsonNode pod = PODS.get(name);
         JsonNode container = pod.at("/spec/containers/0");

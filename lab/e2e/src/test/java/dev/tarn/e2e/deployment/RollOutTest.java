@@ -70,7 +70,9 @@ class RollOutTest {
 
         assertThat(result.exitCode()).as("%s", result).isZero();
         assertThat(deleted()).containsExactlyInAnyOrderElementsOf(pods);
-        assertThat(deleted()).map(RollOutTest::role).isEqualTo(pods.stream().map(RollOutTest::role).toList());
+        assertThat(deleted())
+                .map(RollOutTest::role)
+                .isEqualTo(pods.stream().map(RollOutTest::role).toList());
     }
 
     @Test
@@ -106,7 +108,8 @@ class RollOutTest {
     }
 
     private CommandResult rollOut() {
-        ProcessBuilder script = new ProcessBuilder(Path.of("../../deploy/roll-out.sh").toAbsolutePath().toString());
+        ProcessBuilder script = new ProcessBuilder(
+                Path.of("../../deploy/roll-out.sh").toAbsolutePath().toString());
         script.environment().merge("PATH", dir.toString(), (rest, first) -> first + ":" + rest);
         script.environment().put("TARN_ROLL_OUT_PAUSE_S", "0");
         return CommandRunner.run(script, "");

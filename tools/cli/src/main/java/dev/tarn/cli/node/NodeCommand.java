@@ -73,7 +73,7 @@ public abstract class NodeCommand extends Subcommand {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
         SlowStart.warning(node, SlowStart.SETTING).ifPresent(log::warn);
-ClusterConfig cluster = cluster().asNode(node.name());
+        ClusterConfig cluster = cluster().asNode(node.name());
         Enrolment enrolment = new Enrolment(cluster, node);
         enrolment.require();
         MonitoringServer monitoring = monitors.register(new MonitoringServer(node, cluster.security()));

@@ -21,8 +21,9 @@ final class SlowStart {
                     && !InetAddress.getByName(node.listen()).isLoopbackAddress()
                     && !Files.readAllLines(setting).contains("0");
             return costs
-                    ? Optional.of("TCP's slow start after idle is on, so most large replies of " + node.name()
-                            + " will take a second round trip. Turn it off with `sysctl -w net.ipv4.tcp_slow_start_after_idle=0`")
+                    ? Optional.of(
+                            "TCP's slow start after idle is on, so most large replies of " + node.name()
+                                    + " will take a second round trip. Turn it off with `sysctl -w net.ipv4.tcp_slow_start_after_idle=0`")
                     : Optional.empty();
         } catch (IOException notLinux) {
             return Optional.empty();

@@ -20,7 +20,8 @@ class SlowStartTest {
         assertThat(SlowStart.warning(node(Role.GATEWAY, "0.0.0.0"), on)).isPresent();
         assertThat(SlowStart.warning(node(Role.CONTROLLER, "0.0.0.0"), on)).isEmpty();
         assertThat(SlowStart.warning(node(Role.SERVER, "127.0.0.1"), on)).isEmpty();
-        assertThat(SlowStart.warning(server, Files.writeString(dir.resolve("off"), "0\n"))).isEmpty();
+        assertThat(SlowStart.warning(server, Files.writeString(dir.resolve("off"), "0\n")))
+                .isEmpty();
         assertThat(SlowStart.warning(server, dir.resolve("missing"))).isEmpty();
     }
 
