@@ -17,3 +17,6 @@ The log nodes, one set in each region, had the same fault, for which the manual 
 An outdated pod that isn't ready goes first, so that a bad image can be taken back. But only a lone one does: if a fault made all servers unready, the script would otherwise delete them all.
 
 **Tests.** `KubernetesIT.noChangeRestartsAPodAndEachTurnsSlowStartOff` and `RollOutTest`.
+
+**One run by hand,** against the API server and controller manager of Kubernetes 1.34.3, with no kubelet. A loop marked each new pod ready after 1.5 s. Applying a new image to all three regions restarted none of the 33 pods.
+The script then replaced all of them in the right order, and the loop never saw more than one down.
