@@ -1,5 +1,6 @@
 package dev.tarn.protocol.rules;
 
+import dev.tarn.proto.Exported;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.AbortPush;
@@ -160,8 +161,11 @@ public final class PushRules {
         }
         if (States.inFormat(state, 5)) {
             push.setSchemasOver(PushSchemas.newestShown(dataset)).setByUnmeasuredClock(begin.getByUnmeasuredClock());
-            if (undated && !exported && PushKind.of(push) == PushKind.FULL) {
-                push.setBegunMs(begin.getResolvedAsOfMs());
+            if (undated && PushKind.of(push) == PushKind.FULL) {
+                // JSON Lines state no time, and neither do older exports of an undated push.
+                Exported export = begin.getExported();
+                boolean statesTime = export.getBegunMs() > 0 || export.getAsOfMs() > 0;
+                push.setBegunMs(statesTime ? export.getBegunMs() : begin.getResolvedAsOfMs());
             }
             Restores.noteOrigin(dataset, push, begin);
             Origins.begin(dataset, push, before, begin, cut);
@@ -266,13 +270,13 @@ public final class PushRules {
         }
     }
 
-    /** A full push that gave no time may have data from up to its start. A cut is compared without a clock. */
+    /** A full push that gave no time may have data from up to its start. A cut is compared without a clock, but a restored push's own cut is later than its rows. */
     private static void requireAfterUndated(Dataset.Builder dataset, Version current, BeginPush patch) {
         Stream.concat(
                         States.pushBeneath(dataset, current.getPushId()).stream(),
                         dataset.getPushesList().stream().filter(States::running))
                 .filter(full -> full.getBegunMs() > 0)
-                .filter(full -> patch.getTaken()
+                .filter(full -> patch.getTaken() && !full.hasRestoredWrites()
                         ? !Patches.reaches(patch.getCutList(), full.getCutList())
                         : patch.getResolvedAsOfMs() < full.getBegunMs())
                 .findFirst()

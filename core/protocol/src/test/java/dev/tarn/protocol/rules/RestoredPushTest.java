@@ -27,6 +27,17 @@ class RestoredPushTest {
                         .setBeforeMs(490));
     }
 
+    /** S1601. */
+    @Test
+    void anExportOfAPushThatGaveNoTimeTakesNoOlderPatch() {
+        restore(export(0).setStreamed(false).setBegunMs(300));
+        assertThatThrownBy(() -> tarn.patch("a", "old", 299)).hasMessageContaining("counts as of its start");
+        tarn.patch("a", "new", 300);
+
+        tarn.serve("b", tarn.hold("b", "lines", 400, begin -> begin.clearAsOf().getExportedBuilder()));
+        assertThatThrownBy(() -> tarn.patch("b", "old", 399)).hasMessageContaining("counts as of its start");
+    }
+
     @Test
     void aRewindThatADatasetHasStoredDatesNoPush() {
         tarn.edit("a", dataset -> dataset.getSpecBuilder().setRewindMs(1_000));

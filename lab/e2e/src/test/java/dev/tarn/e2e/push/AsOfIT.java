@@ -96,7 +96,7 @@ class AsOfIT {
         assertThat(rows()).containsExactly("{'id':1,'n':1}");
     }
 
-    /** S885. */
+    /** S885 and S1601. */
     @Test
     void anOldPatchReplacesNoRowOfANewerFullPushThatGaveNoTime() throws IOException {
         create("asof-undated");
@@ -109,6 +109,12 @@ class AsOfIT {
         assertThat(refusal(row(1), "--patch")).contains("must say how recent its data is");
         assertThat(refusal(row(1), "--patch", hoursAgo(1))).contains("counts as of its start");
         assertThat(refusal(row(1), "--patch", earlierCut)).contains("was taken before");
+        assertThat(rows()).containsExactly("{'id':1,'n':2}");
+
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("export", name, backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+        assertThat(refusal(row(1), "--patch", hoursAgo(1))).contains("counts as of its start");
         assertThat(rows()).containsExactly("{'id':1,'n':2}");
 
         push(row(2), hoursAgo(2));

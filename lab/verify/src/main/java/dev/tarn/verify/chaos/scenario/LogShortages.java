@@ -49,10 +49,10 @@ final class LogShortages {
         long fromMs = run.nowMs();
         String early = outcome(run, run.startPush(home, beforeStall));
         run.demand().that("A push as of an earlier time is served", early.isEmpty(), early);
-        String pushed = outcome(run, run.startPush(home));
+        String pushed = outcome(run, run.startPush(home, Moment.byClock(run.nowMs())));
         run.demand()
                 .that(
-                        "One as of now is served, or refused for want of a stalled partition's end",
+                        "One as of the present time is served, or refused for want of a stalled partition's end",
                         pushed.isEmpty() || pushed.contains("no copy at hand can prove"),
                         pushed.isEmpty() ? "served" : pushed);
         run.sleep(2L * Log.STREAM_PATIENCE_MS);
