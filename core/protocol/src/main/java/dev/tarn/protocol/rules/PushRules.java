@@ -1,12 +1,12 @@
 package dev.tarn.protocol.rules;
 
-import dev.tarn.proto.Exported;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
@@ -270,15 +270,13 @@ public final class PushRules {
         }
     }
 
-    /** A full push that gave no time may have data from up to its start. A cut is compared without a clock, but a restored push's own cut is later than its rows. */
+    /** A full push that gave no time may have data from up to its start. */
     private static void requireAfterUndated(Dataset.Builder dataset, Version current, BeginPush patch) {
         Stream.concat(
                         States.pushBeneath(dataset, current.getPushId()).stream(),
                         dataset.getPushesList().stream().filter(States::running))
                 .filter(full -> full.getBegunMs() > 0)
-                .filter(full -> patch.getTaken() && !full.hasRestoredWrites()
-                        ? !Patches.reaches(patch.getCutList(), full.getCutList())
-                        : patch.getResolvedAsOfMs() < full.getBegunMs())
+                .filter(full -> isOlder(patch, full))
                 .findFirst()
                 .ifPresent(full -> {
                     throw Rejections.conflict(
@@ -289,6 +287,14 @@ public final class PushRules {
                                     + " To lay these rows over it on purpose, give --as-of "
                                     + Instant.ofEpochMilli(full.getBegunMs()));
                 });
+    }
+
+    /** A cut is compared without a clock. But a restored push's own cut is later than its rows, so there the time must agree. */
+    private static boolean isOlder(BeginPush patch, Push undated) {
+        boolean byTime = patch.getResolvedAsOfMs() < undated.getBegunMs();
+        return patch.getTaken()
+                ? !Patches.reaches(patch.getCutList(), undated.getCutList()) && (byTime || !undated.hasRestoredWrites())
+                : byTime;
     }
 
     private static long asOfMs(Dataset.Builder dataset, Version current, BeginPush begin) {

@@ -290,7 +290,9 @@ public final class ExportCommand extends Subcommand {
     private static Exported.Builder age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
         return AsOf.eventsOf(state, dataset, pushId)
                 .setAsOfMs(asOfMs)
-                .setBegunMs(States.pushBeneath(dataset, pushId).map(Push::getBegunMs).orElse(0L))
+                .setBegunMs(States.pushBeneath(dataset, pushId)
+                        .map(Push::getBegunMs)
+                        .orElse(0L))
                 .setDatasetId(dataset.getId())
                 .setDatasetName(dataset.getSpec().getName())
                 .setHasErasures(dataset.hasLedger())
