@@ -40,7 +40,7 @@ a record can begin an epoch with a copy of other marks (`MarkTable.takeOver`). I
 An undo appends the start of the held epoch, in case the command died first, and wakes the feeds. A sender treats the new epoch as the old one, but resumes from the marks, since its last writes were acknowledged without counting.
 The records that begin epochs are derived from the control state, so accepting a loss appends them again. A replica passes such a record, and a message that is sent again, only once its control state shows the step before.
 
-A patch that is older than the cut would be served and then dropped, so it is aborted. The stream is not trimmed during a restore, since a new dataset has the backup's marks before it has a feed.
+A push or patch that is older than the cut would be served and then dropped, so it is aborted. The stream is not trimmed during a restore, since a new dataset has the backup's marks before it has a feed.
 
 ### The options
 

@@ -164,9 +164,9 @@ class RestoreStagesTest {
             RestoreJob.Part part = run.backup.part(run.quiet.dataset(), true);
             PushJob job = run.quiet.await(SimBackup.beginRestore(run.quiet.client, part));
 
-            assertThatThrownBy(() -> run.quiet.push(begunBefore, 5)).hasStackTraceContaining("would drop the patch");
+            assertThatThrownBy(() -> run.quiet.push(begunBefore, 5)).hasStackTraceContaining("restore would drop it");
             assertThatThrownBy(() -> run.quiet.push(run.beginPatch(early), 6))
-                    .hasStackTraceContaining("would drop the patch");
+                    .hasStackTraceContaining("restore would drop it");
             run.quiet.push(run.beginPatch(run.cut()), 7);
             run.quiet.await(job.commit(List.of(run.quiet.await(run.backup.writeTo(job))), PushJob.Option.UNCHECKED));
 

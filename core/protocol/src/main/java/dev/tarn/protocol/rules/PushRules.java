@@ -171,7 +171,7 @@ public final class PushRules {
             Origins.begin(dataset, push, before, begin, cut);
         }
         if (begin.getRestoreId() != 0) {
-            RestoreRules.load(dataset, push, begin);
+            RestoreRules.load(state, dataset, push, begin);
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setRun(begin.getRun())

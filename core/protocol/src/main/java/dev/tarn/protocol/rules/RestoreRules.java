@@ -120,13 +120,14 @@ public final class RestoreRules {
     }
 
     /** Just before its push is added. */
-    static void load(Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
+    static void load(ClusterState.Builder state, Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
         String name = dataset.getSpec().getName();
         RunningRestore restore = dataset.getRestore();
         if (restore.getId() != begin.getRestoreId() || restore.getStage() != Stage.HOLDING) {
             throw Rejections.conflict("The restore of " + name + " was undone, or another has taken its place");
         }
         requireConfirmed(dataset, restore.getConfirmed());
+        dataset.getPushesList().forEach(other -> Takeovers.requireAbortable(state, other));
         if (dataset.getStreamed() && !begin.hasNow()) {
             throw Rejections.conflict(name + " took its first write as the restore began. Run the restore again");
         }
@@ -180,24 +181,34 @@ public final class RestoreRules {
                 && push.filter(Push::hasTakeoverHeartbeats).isEmpty()) {
             undo(state, dataset, offset, "A loss was accepted during the restore");
         } else {
-            push.ifPresent(own -> abortOlderPatches(state, dataset, offset, own));
+            push.ifPresent(own -> abortWhatItWouldDrop(state, dataset, offset, own));
         }
     }
 
-    /** The restore would drop such a patch after its job had been told that it is served. */
-    private static void abortOlderPatches(ClusterState.Builder state, Dataset.Builder dataset, long offset, Push own) {
-        for (Push patch : List.copyOf(dataset.getPushesList())) {
-            if (PushKind.of(patch) == PushKind.PATCH
-                    && States.running(patch)
-                    && !Patches.staysOver(dataset, patch, own)) {
+    /** Such a push or patch would be served, and then vanish. One that is still being written or held may yet outlast an undo. */
+    private static void abortWhatItWouldDrop(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, Push own) {
+        for (Push other : List.copyOf(dataset.getPushesList())) {
+            PushState standing = PushState.of(other);
+            if ((standing == PushState.LOADING || standing == PushState.ON_TRIAL)
+                    && other.getId() != own.getId()
+                    && wouldDrop(dataset, own, other)) {
                 abort(
                         state,
                         dataset,
                         offset,
-                        patch,
-                        "A running restore would drop the patch, which is older than its cut or has another label");
+                        other,
+                        "A running restore would drop it, since its data is older than the restore's cut, or it is a patch of another label");
             }
         }
+    }
+
+    private static boolean wouldDrop(DatasetOrBuilder dataset, Push own, Push other) {
+        return switch (PushKind.of(other)) {
+            case PATCH -> !Patches.staysOver(dataset, other, own);
+            case FULL -> !VersionRules.overtakes(dataset, Patches.prospect(dataset, other), own);
+            case MERGE, DELTAS, CHECKPOINT, REWRITE -> false;
+        };
     }
 
     private static void serve(Dataset.Builder dataset, Push push) {

@@ -158,7 +158,6 @@ public final class VersionRules {
     }
 
     static void abortOvertaken(ClusterState.Builder state, Dataset.Builder dataset, Version served) {
-        List<Long> ids = dataset.getPushesList().stream().map(Push::getId).toList();
         for (Push push : List.copyOf(dataset.getPushesList())) {
             if (!States.running(push)
                     || served.getPatchesList().contains(push.getId())
@@ -166,19 +165,10 @@ public final class VersionRules {
                 continue;
             }
             Version version = Patches.floor(dataset, served, push.getPatch());
-            long top = push.getPatch() && served.getPatchesCount() > 0
-                    ? served.getPatches(served.getPatchesCount() - 1)
-                    : served.getPushId();
-            boolean beganEarlier = !ids.contains(top) ? !push.getPatch() : ids.indexOf(push.getId()) < ids.indexOf(top);
-
             Optional<String> misfit = push.getPatch() ? Patches.misfit(push, served) : Optional.empty();
-            boolean older =
-                    push.getAsOfMs() < version.getAsOfMs() || (push.getAsOfMs() == version.getAsOfMs() && beganEarlier);
             if (misfit.isEmpty() && States.inFormat(state, 4) && isNewerByCut(push, version)) {
                 PushRules.replace(dataset, push.toBuilder().setAsOfMs(Math.max(push.getAsOfMs(), version.getAsOfMs())));
-            } else if (misfit.isPresent()
-                    || older
-                    || !highest(push.getCutList(), version.getCutList()).equals(push.getCutList())) {
+            } else if (misfit.isPresent() || isOlder(dataset, push, served)) {
                 String reason = misfit.orElse("Version " + version.getNumber() + " overtook it with more recent data");
                 PushRules.replace(
                         dataset,
@@ -187,6 +177,23 @@ public final class VersionRules {
                                 .setFailure(PushFailure.newBuilder().setMessage(reason)));
             }
         }
+    }
+
+    /** Whether serving a version would abort this running full push. */
+    static boolean overtakes(DatasetOrBuilder dataset, Version served, Push push) {
+        return !isNewerByCut(push, served) && isOlder(dataset, push, served);
+    }
+
+    private static boolean isOlder(DatasetOrBuilder dataset, Push push, Version served) {
+        List<Long> ids = dataset.getPushesList().stream().map(Push::getId).toList();
+        Version version = Patches.floor(dataset, served, push.getPatch());
+        long top = push.getPatch() && served.getPatchesCount() > 0
+                ? served.getPatches(served.getPatchesCount() - 1)
+                : served.getPushId();
+        boolean beganEarlier = !ids.contains(top) ? !push.getPatch() : ids.indexOf(push.getId()) < ids.indexOf(top);
+        return push.getAsOfMs() < version.getAsOfMs()
+                || (push.getAsOfMs() == version.getAsOfMs() && beganEarlier)
+                || !highest(push.getCutList(), version.getCutList()).equals(push.getCutList());
     }
 
     /** A restore, or a push as of a cut, got its time from a clock that may have been wrong, so its cut decides. */

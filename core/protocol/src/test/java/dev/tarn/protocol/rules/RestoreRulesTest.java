@@ -60,6 +60,34 @@ class RestoreRulesTest {
                 .isEqualTo(FEED.toBuilder().setEpoch(2).build());
     }
 
+    /** S1600. */
+    @Test
+    void anOlderPushIsAbortedInPlaceOfBeingServedAndThenReplaced() {
+        long held = tarn.hold("a", "held", 100, begin -> {});
+        tarn.run("a", begin(true));
+        long restore = load("a");
+        long nightly = tarn.hold("a", "nightly", 150, begin -> {});
+
+        tarn.serve("a", nightly);
+
+        assertThat(tarn.stateOf("a", nightly)).isEqualTo(PushState.ABORTED);
+        assertThat(tarn.stateOf("a", held)).as("one that may outlast an undo").isEqualTo(PushState.HELD);
+        tarn.serve("a", restore);
+        assertThat(tarn.served("a")).isEqualTo("backup");
+    }
+
+    @Test
+    void soIsAGroupsRollout() {
+        tarn.createGroup();
+        tarn.inGroup(begin(true));
+        Operator.MEMBERS.forEach(this::load);
+
+        tarn.rollOut("nightly", 150);
+
+        assertThat(Operator.MEMBERS).extracting(tarn::served).containsOnly("nothing");
+        assertThat(Operator.MEMBERS).extracting(this::stage).containsOnly(Stage.LOADING);
+    }
+
     @Test
     void withoutAConfirmationItReplacesOnlyAnUnfinishedRestore() {
         tarn.run("a", begin(false));
