@@ -195,7 +195,7 @@ class SparkStreamIT {
         Files.move(dir.resolve("checkpoint"), dir.resolve("latest"));
         Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
 
-        String repeat = confirmationOf("put back from a copy");
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("put back from a copy");
 
         FileUtils.deleteDirectory(dir.resolve("checkpoint").toFile());
         Files.move(dir.resolve("latest"), dir.resolve("checkpoint"));

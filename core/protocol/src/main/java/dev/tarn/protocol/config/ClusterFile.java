@@ -19,7 +19,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Reads and writes the TOML file that lists a cluster's nodes. */
@@ -161,12 +160,6 @@ public final class ClusterFile {
                 + "\ndir = " + quotePath(node.dir(), folder)
                 + (node.aliases().isEmpty() ? "" : "\naliases = " + Lists.transform(node.aliases(), ClusterFile::quote))
                 + "\n";
-    }
-
-    private static String format(String name, Map<String, String> table) {
-        StringBuilder text = new StringBuilder("\n[" + name + "]\n");
-        table.forEach((key, value) -> text.append(quote(key) + " = " + quote(value) + "\n"));
-        return text.toString();
     }
 
     private static String quotePath(String path, Path folder) {
