@@ -39,6 +39,6 @@ The price is that a late full push with a time can replace an undated one. It hi
 
 ## Costs
 
-A job must pass its date. A patch always needs `--as-of`. `now` went on while a partition's last copy could prove its end, and `tarn cut` doesn't, so during such an outage only a time or an earlier cut works.
+A job must pass its date. A patch always needs `--as-of`. `now` went on while a partition's last copy could prove its end, and `tarn cut` doesn't, so during such an outage only a time or an earlier cut works. The present time gets the same proof, and replaces all writes but those within the clocks' error. A cut from that proof was not built: the controller proves an end by means of the push's own topic, which a cut lacks.
 
 Some 80 files of tests and benchmarks used `now` or an age. They now take an unpinned cut just before the push, which hides the same writes and holds no checkpoint back.

@@ -1,7 +1,7 @@
 """Stands in for MODE=rewind of age_hides_writes_like_now.py, whose --rewind is refused. Run it from a checkout's root.
 
 The release in TARN_PREVIOUS_RELEASE founds the cluster and the dataset. This build then gets a fresh copy of old files.
-CONTROL=1 gives the data's own time, and the push must succeed."""
+OLD_NODES=1 upgrades only the command (S1602). CONTROL=1 gives the data's own time, and the push must succeed."""
 import datetime, pathlib, sys
 sys.path.insert(0, "../shared/bugs/lib")
 from plain import *
@@ -19,7 +19,8 @@ with One() as c:
     dump = c.file("dump.jsonl", '{"id": "a", "n": 1}\n')
     time.sleep(2)
     c.write({"key": "a", "value": {"n": 2}})
-    c.run("local", "down", "--dir", c.dir)
+    if not os.environ.get("OLD_NODES"):
+        c.run("local", "down", "--dir", c.dir)
     base.TARN = TARN
     c.up()
     time.sleep(7)

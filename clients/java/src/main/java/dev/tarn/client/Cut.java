@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * Where a dataset's stream ended at one moment. In a push as of it, exactly the writes streamed since then win over the
@@ -36,6 +37,8 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
 
     /** Enough for each region to lead one. */
     private static final int PARTITIONS_ASKED_THE_TIME = 3;
+
+    private static final int PARTITIONS_NAMED = 10;
 
     public Cut {
         offsets = List.copyOf(offsets);
@@ -62,15 +65,32 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
     }
 
     private static CompletableFuture<Cut> takeOnce(TarnClient client, String dataset, Duration validFor) {
-        return client.admin()
-                .describe(dataset)
-                .thenCompose(found -> StreamMarks.all(StreamMarks.append(
-                                client.log(), found, found.getSpec().getPartitions()))
-                        .exceptionally(failure -> {
-                            throw unanswered(failure);
-                        })
-                        .thenCompose(
-                                marks -> pin(client, found, marks, validFor).thenApply(pinned -> at(found, marks))));
+        return client.admin().describe(dataset).thenCompose(found -> {
+            List<CompletableFuture<Log.Saved>> sent =
+                    StreamMarks.append(client.log(), found, found.getSpec().getPartitions());
+            return StreamMarks.all(sent)
+                    .exceptionally(failure -> {
+                        throw stalled(sent, failure);
+                    })
+                    .thenCompose(marks -> pin(client, found, marks, validFor).thenApply(pinned -> at(found, marks)));
+        });
+    }
+
+    private static TarnException stalled(List<CompletableFuture<Log.Saved>> sent, Throwable failure) {
+        TarnException cause = TarnException.from(failure);
+        List<Integer> partitions = IntStream.range(0, sent.size())
+                .filter(partition -> sent.get(partition).isCompletedExceptionally())
+                .limit(PARTITIONS_NAMED)
+                .boxed()
+                .toList();
+        return cause.code() != ErrorCode.OUTCOME_UNKNOWN
+                ? cause
+                : new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The log did not answer in partitions " + partitions
+                                + ", so there is no cut. Try again, or push as"
+                                + " of a time, which needs only one copy of each. The present time replaces all earlier writes",
+                        cause);
     }
 
     private static Cut at(Dataset dataset, List<Log.Saved> marks) {

@@ -25,6 +25,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.UndatedPushes;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.protocol.rules.JobRuns;
 import dev.tarn.protocol.rules.PushSchemas;
@@ -134,7 +135,8 @@ public final class PushJob {
         long pushId = client.admin().newId();
         return client.admin()
                 .describe(dataset)
-                .thenCompose(found -> asOf.request(client, found))
+                .thenCompose(
+                        found -> asOf.request(client, found).thenApply(request -> harmless(request, found, options)))
                 .thenCompose(request -> client.admin()
                         .beginPush(
                                 dataset,
@@ -149,6 +151,16 @@ public final class PushJob {
                                         .build()))
                 .thenCompose(begun -> start(client, begun, pushId))
                 .thenCompose(PushJob::withClockChecked);
+    }
+
+    private static BeginPush harmless(BeginPush request, Dataset dataset, PushOptions options) {
+        if (request.getAsOfCase() == BeginPush.AsOfCase.ASOF_NOT_SET && !request.getOfRestore()) {
+            UndatedPushes.requireNoPatches(dataset, options.patch());
+            if (!request.hasExported()) {
+                UndatedPushes.requireNoWrites(dataset);
+            }
+        }
+        return request;
     }
 
     private CompletableFuture<PushJob> withClockChecked() {

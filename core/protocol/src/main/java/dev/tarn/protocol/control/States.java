@@ -420,6 +420,13 @@ public final class States {
         return dataset.getSpec().getTtlMs() > 0 && dataset.getTopicId() != 0;
     }
 
+    /** Whether the served push has the streamed writes of the dataset that it was exported from. */
+    public static boolean holdsStreamedWrites(DatasetOrBuilder dataset) {
+        return pushBeneath(dataset, currentVersion(dataset).getPushId())
+                .filter(Push::getHoldsStreamedWrites)
+                .isPresent();
+    }
+
     /** False for a version that is only the stream, or a checkpoint of that. */
     public static boolean hasPushedRows(DatasetOrBuilder dataset, Version version) {
         return version.getPatchesCount() > 0

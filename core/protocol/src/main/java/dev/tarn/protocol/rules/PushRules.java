@@ -11,7 +11,6 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.AsOfRefusals;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -24,6 +23,7 @@ import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.UndatedPushes;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -66,10 +66,8 @@ public final class PushRules {
                             + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
         }
         boolean undated = begin.getAsOfCase() == BeginPush.AsOfCase.ASOF_NOT_SET;
-        if (undated && !begin.getOfRestore() && (begin.getPatch() || hasPatches(dataset))) {
-            String name = dataset.getSpec().getName();
-            throw AsOfRefusals.undated(
-                    begin.getPatch() ? "A patch lies over other data" : "Dataset " + name + " has patches", name);
+        if (undated && !begin.getOfRestore()) {
+            UndatedPushes.requireNoPatches(dataset, begin.getPatch());
         }
         if (begin.getPatch()) {
             Patches.checkBegin(state, dataset, begin.getLabel());
@@ -93,7 +91,7 @@ public final class PushRules {
             requireAfterUndated(dataset, before, begin);
         }
         if (restores && !begin.getOfRestore() && begin.getExported().getAsOfMs() < before.getAsOfMs()) {
-            requireNoWrites(dataset);
+            UndatedPushes.requireNoWrites(dataset);
         }
         long asOfMs = restores
                 ? Math.max(
@@ -248,26 +246,11 @@ public final class PushRules {
         }
     }
 
-    private static boolean hasPatches(Dataset.Builder dataset) {
-        return States.currentVersion(dataset).getPatchesCount() > 0
-                || dataset.getPushesList().stream().anyMatch(push -> push.getPatch() && States.running(push));
-    }
-
     /** The data's age is unknown, so the push keeps the time of the version that it replaces. */
     private static long undatedMs(Dataset.Builder dataset, Version current) {
-        requireNoWrites(dataset);
+        UndatedPushes.requireNoWrites(dataset);
         // The cut was read before this record, and so before any write: it can't hide one.
         return Patches.floor(dataset, current, true).getAsOfMs();
-    }
-
-    /** For a push that names no moment. */
-    private static void requireNoWrites(Dataset.Builder dataset) {
-        if (dataset.getStreamed() || Restores.holdsStreamedWrites(dataset)) {
-            String name = dataset.getSpec().getName();
-            throw AsOfRefusals.undated(
-                    "Dataset " + name + (dataset.getStreamed() ? " takes" : " was restored with") + " streamed writes",
-                    name);
-        }
     }
 
     /** A full push that gave no time may have data from up to its start. */

@@ -3,7 +3,6 @@ package dev.tarn.protocol.rules;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
@@ -20,14 +19,7 @@ import java.util.List;
 public final class Restores {
     private Restores() {}
 
-    /** Whether the served push has the streamed writes of the dataset that it was exported from. */
-    public static boolean holdsStreamedWrites(DatasetOrBuilder dataset) {
-        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
-                .filter(Push::getHoldsStreamedWrites)
-                .isPresent();
-    }
-
-    /** The same for any full push. One that release 0.4.0 began shows it only by its time. */
+    /** Whether a full push has the streamed writes of the dataset that it was exported from. One that release 0.4.0 began shows it only by its time. */
     public static boolean holdsStreamedWrites(Push push) {
         return push.getHoldsStreamedWrites()
                 || (push.hasRestoredWrites()

@@ -32,7 +32,6 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.rules.Patches;
 import dev.tarn.protocol.rules.PushSchemas;
-import dev.tarn.protocol.rules.Restores;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.feed.TopicReads;
@@ -381,7 +380,7 @@ public final class ExportCommand extends Subcommand {
     private Exported.Builder age(ClusterState state, Dataset dataset, Version version) {
         Exported.Builder age = age(state, dataset, version.getPushId(), version.getAsOfMs())
                 .setVersion(version.getNumber())
-                .setStreamed(dataset.getStreamed() || Restores.holdsStreamedWrites(dataset));
+                .setStreamed(dataset.getStreamed() || States.holdsStreamedWrites(dataset));
         long ofBase = age.hasEventsFromMs() ? age.getEventsFromMs() : Long.MIN_VALUE;
         Stream<Long> noted = States.pushBeneath(dataset, version.getPushId())
                 .filter(Push::hasEventsNotedBeforeMs)

@@ -27,7 +27,6 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Patches;
-import dev.tarn.protocol.rules.Restores;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
@@ -164,7 +163,7 @@ public final class FilePush {
                         .map(Push::getBegunMs)
                         .orElse(0L));
         boolean mayHide = dataset.getStreamed()
-                || Restores.holdsStreamedWrites(dataset)
+                || States.holdsStreamedWrites(dataset)
                 || dataset.getPushesList().stream().anyMatch(Push::getPatch);
         if (!mayHide || push.getAsOfMs() <= servedMs) {
             return;
