@@ -3,9 +3,18 @@ package dev.tarn.gateway;
 import static dev.tarn.gateway.TestGateway.command;
 import static dev.tarn.gateway.TestGateway.post;
 import static dev.tarn.gateway.TestGateway.send;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.ArrayList;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import com.google.common.io.Closer;
 import dev.tarn.client.Session;
 import dev.tarn.gateway.connection.BufferBudget;
@@ -45,7 +54,6 @@ class LimitsTest {
             await().until(() -> gateway.gauge("buffered.bytes") > 650_000);
 
             assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$-1");
-            // It stays open: once a client has closed its end, Netty reads the rest without waiting for room.
             try (Socket prompt = send(gateway.redisPort, command("SET", "blobs:k", "v".repeat(900_000)))) {
                 assertThat(prompt.getInputStream().readNBytes(5)).asString().isEqualTo("+OK\r\n");
             }
@@ -83,6 +91,64 @@ class LimitsTest {
                 assertThat(slow.getInputStream().readAllBytes()).hasSize(2000 * 10_010);
             }
             assertThat(gateway.datasets.batchSizes).allMatch(keys -> keys <= 4).anyMatch(keys -> keys > 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void aClientThatKeepsReadingIsNotCutOff(boolean halfClosed) throws Exception {
+        int commands = 4000;
+        try (TestGateway gateway = new TestGateway(10, Duration.ofSeconds(3), 256 << 20);
+                Socket steady = new Socket()) {
+            gateway.redis(command("SET", "blobs:k", "v".repeat(3991)));
+            steady.setReceiveBufferSize(64 << 10);
+            steady.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), gateway.redisPort));
+            steady.getOutputStream().write(("GET blobs:k\r\n".repeat(commands) + "QUIT\r\n").getBytes(ISO_8859_1));
+            if (halfClosed) {
+                steady.shutdownOutput();
+            }
+            long taken = 0;
+            for (int i = 0; i < 600; i++) {
+                taken += steady.getInputStream().readNBytes(4000).length;
+                Thread.sleep(10);
+            }
+            assertThat(taken + steady.getInputStream().readAllBytes().length).isEqualTo(4000L * commands + 5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelinesBehindAStallTakeNoMoreThanTheirConnectionsMay(boolean halfClosed) throws IOException {
+        int clients = 90;
+        int commands = 2000;
+        String pipeline = command("GET", "blobs:k").repeat(commands) + "QUIT\r\n";
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        try (TestGateway gateway = new TestGateway(100, Duration.ofMinutes(1), 4 << 20);
+                Closer closer = Closer.create()) {
+            gateway.redis(pipeline);
+            gateway.datasets.batchSizes.clear();
+            gateway.datasets.answering = new CompletableFuture<>();
+            CompletableFuture<Void> woken = gateway.freeze();
+            List<Socket> callers = new ArrayList<>();
+            for (int i = 0; i < clients; i++) {
+                callers.add(closer.register(send(gateway.redisPort, pipeline)));
+                if (halfClosed) {
+                    callers.getLast().shutdownOutput();
+                }
+            }
+
+            long before = threads.getTotalThreadAllocatedBytes();
+            woken.complete(null);
+            await().until(() -> gateway.datasets.batchSizes.size() == clients);
+            gateway.freeze().complete(null);
+            // This counts garbage too, which is about two thirds of it.
+            assertThat((threads.getTotalThreadAllocatedBytes() - before) / clients).isLessThan(3 * 128 << 10);
+
+            gateway.datasets.answering.complete(null);
+            for (Socket caller : callers) {
+                assertThat(caller.getInputStream()).asString(ISO_8859_1).isEqualTo("$-1\r\n".repeat(commands) + "+OK\r\n");
+            }
         }
     }
 

@@ -71,6 +71,11 @@ public final class BufferBudget {
         return pooledBytes + (overdrawn == null ? 0 : overdrawn.bytes);
     }
 
+    /** Whether half of it is taken. It takes no lock. */
+    boolean isTight() {
+        return pooledBytes >= limitBytes / 2;
+    }
+
     /** A fair size for the next piece of work that can be cut to any size. All such pieces take half the budget at most. */
     public long spareBytes() {
         return Math.max(OWN_BYTES, (limitBytes / 2 - pooledBytes) / 16);

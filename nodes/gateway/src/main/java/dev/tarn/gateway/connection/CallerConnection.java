@@ -40,6 +40,9 @@ public abstract class CallerConnection<R> {
     /** How long a connection that the gateway has ended stays open for the client to take the last reply. */
     private static final long LINGER_MS = 1000;
 
+    /** Short requests grow a hundredfold as they are decoded, so while memory is tight, room is asked for after so many bytes. */
+    private static final int TIGHT_STEP_BYTES = 256;
+
     private static final long BACKLOG_CHECK_MS = 5;
     /** As much as one burst from a socket, since all that is decoded together shares a turn. */
     private static final long REPLAY_BYTES = 1 << 20;
@@ -93,6 +96,10 @@ public abstract class CallerConnection<R> {
     private boolean discardsForOthers;
     private long partialBytes;
     private long waitingBytes;
+    /** How much of the replies the client was last seen to have taken, and when that had last grown. */
+    private long takenBytes;
+
+    private long takenNanos = System.nanoTime();
 
     public CallerConnection(SocketChannel channel, CallerSocket peer, GatewayResources resources) {
         this.peer = peer;
@@ -184,8 +191,7 @@ public abstract class CallerConnection<R> {
             partialBytes = 0;
         } else if (!ending) {
             waiting.add(request);
-            long size =
-                    partialBytes + overheadBytes(request) + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
+            long size = partialBytes + overheadBytes(request) + REQUEST_OVERHEAD_BYTES;
             sizes.add(size);
             waitingBytes += size;
             partialBytes = 0;
@@ -278,7 +284,7 @@ public abstract class CallerConnection<R> {
         if (sending.isDone()) {
             return;
         }
-        if (!wantsInput) {
+        if (sendingStalledNanos() >= resources.limits.waitForRoom().toNanos() && !wantsInput) {
             discardsForOthers = discards ? discardsForOthers : inputBytes() < resources.limits.requestBytes();
             discards = true;
             advance();
@@ -430,11 +436,7 @@ public abstract class CallerConnection<R> {
     private void readAheadUnless(ChannelFuture sending) {
         if (!sending.isDone()) {
             readsAhead = true;
-            channel.eventLoop()
-                    .schedule(
-                            () -> discardUnless(sending),
-                            resources.limits.waitForRoom().toMillis(),
-                            TimeUnit.MILLISECONDS);
+            discardUnless(sending);
             advance();
         }
     }
@@ -479,9 +481,20 @@ public abstract class CallerConnection<R> {
         return turn == Turn.ANSWERING ? 0 : System.nanoTime() - waitingSinceNanos;
     }
 
+    /** A turn may have a thousand replies, and Netty hears of progress only once a third of the kernel's buffer is free. */
+    private long sendingStalledNanos() {
+        long acked = TcpCounters.ackedBytes(channel);
+        if (acked != takenBytes) {
+            takenBytes = acked;
+            takenNanos = System.nanoTime();
+        }
+        return Math.min(awaitingClientNanos(), System.nanoTime() - takenNanos);
+    }
+
     private void closeIfSilent() {
         boolean midway = turn == Turn.SENDING || ending || partialBytes > 0;
-        if (awaitingClientNanos() > (midway ? resources.limits.stall() : resources.limits.idle()).toNanos()) {
+        long silentNanos = turn == Turn.SENDING ? sendingStalledNanos() : awaitingClientNanos();
+        if (silentNanos > (midway ? resources.limits.stall() : resources.limits.idle()).toNanos()) {
             channel.close();
         }
     }
@@ -499,12 +512,26 @@ public abstract class CallerConnection<R> {
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf bytes = (ByteBuf) message;
             peer.hiddenClose.read(bytes.readableBytes());
-            if (!ending && (!spill.isEmpty() || (!wantsInput && channel.config().isAutoRead()))) {
-                spill.add(bytes);
-                setReading(wantsInput);
-            } else {
-                decode(context, bytes);
+            // Once a client has closed its end, Netty reads all the rest, wanted or not.
+            while (ending || (spill.isEmpty() && (wantsInput || !channel.config().isAutoRead()) && hasRoomToDecode())) {
+                int step = stepBytes();
+                if (ending || bytes.readableBytes() <= step) {
+                    decode(context, bytes);
+                    return;
+                }
+                decode(context, bytes.readRetainedSlice(step));
             }
+            spill.add(bytes);
+            setReading(wantsInput);
+        }
+
+        private boolean hasRoomToDecode() {
+            boolean withinLimit = waiting.isEmpty() || inputBytes() < resources.limits.requestBytes();
+            return discards || (withinLimit && requestMemory.tryHold(inputBytes()));
+        }
+
+        private int stepBytes() {
+            return resources.requests.isTight() ? TIGHT_STEP_BYTES : Integer.MAX_VALUE;
         }
 
         void replay() {
@@ -515,7 +542,7 @@ public abstract class CallerConnection<R> {
             try {
                 ChannelHandlerContext context = channel.pipeline().context(this);
                 for (long taken = 0; taken < REPLAY_BYTES && wantsInput && !ending && !spill.isEmpty(); ) {
-                    ByteBuf bytes = spill.take(channel.alloc());
+                    ByteBuf bytes = spill.take(channel.alloc(), Math.min(OWN_BYTES, stepBytes()));
                     taken += bytes.readableBytes();
                     peer.hiddenClose.replayed(bytes.readableBytes());
                     decode(context, bytes);

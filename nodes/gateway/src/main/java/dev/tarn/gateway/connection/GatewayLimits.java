@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param connections over both protocols
  * @param bufferBytes of large requests that are held at once over all connections, and as much of large replies
- * @param stall the time to send one request, or to take one reply
+ * @param stall the time to send one request, or to take more of the replies
  * @param idle the time that a connection may go without a request
  */
 public record GatewayLimits(int connections, long bufferBytes, Duration stall, Duration idle) {

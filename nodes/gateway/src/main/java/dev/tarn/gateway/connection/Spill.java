@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the input that one connection has read only to see whether a {@linkplain HiddenClose close} is behind it, and has no
- * memory for. It is in a temporary file, which has no name once it is open. For the connection's event loop.
+ * Keeps the input that one connection has read, and has no memory to decode. It may have read that only to see whether a
+ * {@linkplain HiddenClose close} is behind it. It is in a temporary file, which has no name once it is open. For the connection's event loop.
  */
 public final class Spill {
     public static final long GATEWAY_BYTES = 2L << 30;
@@ -71,11 +71,11 @@ public final class Spill {
     }
 
     /** The oldest bytes. It must not be empty. */
-    ByteBuf take(ByteBufAllocator buffers) throws IOException {
+    ByteBuf take(ByteBufAllocator buffers, int mostBytes) throws IOException {
         if (file == null) {
-            return unwritten.remove();
+            return unwritten.element().readableBytes() > mostBytes ? unwritten.element().readRetainedSlice(mostBytes) : unwritten.remove();
         }
-        int count = (int) Math.min(writtenBytes - takenBytes, BufferBudget.OWN_BYTES);
+        int count = (int) Math.min(writtenBytes - takenBytes, mostBytes);
         ByteBuf bytes = buffers.ioBuffer(count);
         try {
             takenBytes += bytes.writeBytes(file, takenBytes, count);

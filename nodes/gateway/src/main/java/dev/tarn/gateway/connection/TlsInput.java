@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * The kernel sees only data then, so a close can't be ruled out while it holds bytes that are not decrypted. Any thread may ask.
  */
 final class TlsInput extends ChannelInboundHandlerAdapter {
-    /** Of tcpi_bytes_received in Linux's tcp_info, which Netty's own copy lacks. */
-    private static final int RECEIVED_AT = 128;
-
-    private static final RawUnixChannelOption TCP_INFO =
-            new RawUnixChannelOption("TCP_INFO", /* level= */ 6, /* optname= */ 11, RECEIVED_AT + Long.BYTES);
-
     private final SocketChannel channel;
     private final SslHandler tls;
     private volatile long decryptedBytes;
@@ -59,12 +53,6 @@ final class TlsInput extends ChannelInboundHandlerAdapter {
     /** Ask this before {@link #isClosed}. */
     boolean hasUnreadBytes() {
         long decrypted = decryptedBytes;
-        try {
-            ByteBuffer info =
-                    channel instanceof EpollSocketChannel ? channel.config().getOption(TCP_INFO) : null;
-            return info != null && info.clear().order(ByteOrder.nativeOrder()).getLong(RECEIVED_AT) > decrypted;
-        } catch (ChannelException closed) {
-            return false;
-        }
+        return TcpCounters.receivedBytes(channel) > decrypted;
     }
 }
