@@ -21,6 +21,8 @@ None of the other ways was built:
 | Refuse writes while bytes are unread | Every long pipeline would fail |
 | Peek for a record of an alert's size | TLS 1.3 hides a record's type, and may pad it |
 
+**A mistake on the way.** The connection took Netty's event for the end of its input. But that also follows the gateway's own close_notify, so a refused client that was still sending was reset, and lost its reply. `SecurityIT` showed it.
+
 **Cost.** A pipeline of over 1,000 commands on TLS, whose keys another gateway writes too, can be put off until the gateway reads it to its end. By the code that takes up to half a second, and it was not measured.
 Without Linux's epoll the kernel isn't asked, for TLS as for TCP.
 

@@ -7,27 +7,27 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import com.google.common.io.Closer;
+import com.sun.management.ThreadMXBean;
 import dev.tarn.client.Session;
 import dev.tarn.gateway.connection.BufferBudget;
 import dev.tarn.gateway.connection.GatewayLimits;
 import dev.tarn.gateway.connection.GatewayResources;
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,11 +143,14 @@ class LimitsTest {
             await().until(() -> gateway.datasets.batchSizes.size() == clients);
             gateway.freeze().complete(null);
             // This counts garbage too, which is about two thirds of it.
-            assertThat((threads.getTotalThreadAllocatedBytes() - before) / clients).isLessThan(3 * 128 << 10);
+            assertThat((threads.getTotalThreadAllocatedBytes() - before) / clients)
+                    .isLessThan(3 * 128 << 10);
 
             gateway.datasets.answering.complete(null);
             for (Socket caller : callers) {
-                assertThat(caller.getInputStream()).asString(ISO_8859_1).isEqualTo("$-1\r\n".repeat(commands) + "+OK\r\n");
+                assertThat(caller.getInputStream())
+                        .asString(ISO_8859_1)
+                        .isEqualTo("$-1\r\n".repeat(commands) + "+OK\r\n");
             }
         }
     }

@@ -133,6 +133,16 @@ class TlsCloseTest {
                 .containsOnly("+OK");
     }
 
+    @Test
+    void theGatewaysOwnCloseIsNotTakenForTheCallers() throws Exception {
+        SSLSocket stranger = connect(gateway.redisPort, "TLSv1.3");
+
+        // It is refused after its first bytes, and is more than the kernels hold.
+        send(stranger, TestGateway.command("SET", "blobs:k", "v".repeat(16_000_000)));
+
+        assertThat(stranger.getInputStream()).asString(ISO_8859_1).startsWith("-NOAUTH");
+    }
+
     private SSLSocket beginWrite(String protocol) throws IOException {
         SSLSocket caller = connect(gateway.redisPort, protocol);
         send(caller, "AUTH app " + password + "\n" + SET);

@@ -513,7 +513,8 @@ public abstract class CallerConnection<R> {
             ByteBuf bytes = (ByteBuf) message;
             peer.hiddenClose.read(bytes.readableBytes());
             // Once a client has closed its end, Netty reads all the rest, wanted or not.
-            while (ending || (spill.isEmpty() && (wantsInput || !channel.config().isAutoRead()) && hasRoomToDecode())) {
+            while (ending
+                    || (spill.isEmpty() && (wantsInput || !channel.config().isAutoRead()) && hasRoomToDecode())) {
                 int step = stepBytes();
                 if (ending || bytes.readableBytes() <= step) {
                     decode(context, bytes);
@@ -586,7 +587,9 @@ public abstract class CallerConnection<R> {
 
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof ChannelInputShutdownEvent || SslCloseCompletionEvent.SUCCESS.equals(event)) {
+            // Netty also reports a close of TLS after the gateway's own, while the client may still be sending.
+            boolean closedTls = SslCloseCompletionEvent.SUCCESS.equals(event) && !ending;
+            if (event instanceof ChannelInputShutdownEvent || closedTls) {
                 inputEnded = true;
                 ending |= spill.isEmpty();
                 advance();

@@ -73,7 +73,9 @@ public final class Spill {
     /** The oldest bytes. It must not be empty. */
     ByteBuf take(ByteBufAllocator buffers, int mostBytes) throws IOException {
         if (file == null) {
-            return unwritten.element().readableBytes() > mostBytes ? unwritten.element().readRetainedSlice(mostBytes) : unwritten.remove();
+            return unwritten.element().readableBytes() > mostBytes
+                    ? unwritten.element().readRetainedSlice(mostBytes)
+                    : unwritten.remove();
         }
         int count = (int) Math.min(writtenBytes - takenBytes, mostBytes);
         ByteBuf bytes = buffers.ioBuffer(count);

@@ -28,8 +28,11 @@ final class TcpCounters {
 
     private static long read(Channel channel, int at) {
         try {
-            ByteBuffer info = channel instanceof EpollSocketChannel ? channel.config().getOption(TCP_INFO) : null;
-            return info == null ? 0 : info.clear().order(ByteOrder.nativeOrder()).getLong(at);
+            ByteBuffer info =
+                    channel instanceof EpollSocketChannel ? channel.config().getOption(TCP_INFO) : null;
+            return info == null
+                    ? 0
+                    : info.clear().order(ByteOrder.nativeOrder()).getLong(at);
         } catch (ChannelException closed) {
             return 0;
         }
