@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,7 @@ final class Machine {
         private double bookedCores;
         private long megabytes;
         private double recentCores;
+        private double expectedCores;
         private double cpuSeconds;
 
         private Place(Cost cost, List<Integer> cores) {
@@ -38,7 +40,7 @@ final class Machine {
             this.cores = cores;
             this.bookedCores = cost.cores();
             this.megabytes = cost.megabytes();
-            this.recentCores = Math.max(CORES_AT_START, cost.cores());
+            this.expectedCores = Math.max(CORES_AT_START, cost.cores());
         }
 
         List<Integer> cores() {
@@ -50,6 +52,7 @@ final class Machine {
     private final double megabytes;
     private final List<Integer> shared;
     private final List<Place> running = new ArrayList<>();
+    private double recentBusyCores;
 
     Machine(List<Integer> cores, double memoryBytes) {
         this.size = cores.size();
@@ -120,13 +123,27 @@ final class Machine {
             return sharers.isEmpty() && shared.size() >= ownCores(cost);
         }
         double booked = sharers.stream().mapToDouble(place -> place.bookedCores).sum();
-        double inUse = sharers.stream().mapToDouble(place -> place.recentCores).sum();
-        return sharers.isEmpty() ? !shared.isEmpty() : Math.max(booked, inUse) + cost.cores() <= shared.size();
+        double own = sharers.stream().mapToDouble(place -> place.recentCores).sum();
+        double inUse =
+                own + sharers.stream().mapToDouble(place -> place.expectedCores).sum();
+        // Jobs use less beside other programs, which would look like room for more. Half the cores are always counted
+        // on.
+        double others = Math.clamp(recentBusyCores - own, 0, shared.size() / 2.0);
+        return sharers.isEmpty() ? !shared.isEmpty() : Math.max(booked, inUse) + cost.cores() <= shared.size() - others;
+    }
+
+    /** Takes how busy each core has been with any program. Call it once a second. */
+    synchronized void observe(Map<Integer, Double> busyShares) {
+        double busy = shared.stream()
+                .mapToDouble(core -> busyShares.getOrDefault(core, 0.0))
+                .sum();
+        recentBusyCores += SMOOTHING * (busy - recentBusyCores);
     }
 
     /** Takes what a job has used so far. Call it once a second. */
     synchronized void observe(Place place, Usage usage) {
         place.recentCores += SMOOTHING * (usage.cpuSeconds() - place.cpuSeconds - place.recentCores);
+        place.expectedCores *= 1 - SMOOTHING;
         place.cpuSeconds = usage.cpuSeconds();
         place.megabytes = Math.max(place.megabytes, usage.megabytes());
         if (place.cost.guessed() && usage.isMeasured() && usage.seconds() >= SECONDS_TO_CORRECT_A_GUESS) {

@@ -20,7 +20,7 @@ record Measurements(Map<String, Usage> byGroup) {
 
     private static final String HEADER = """
             # What each job of `./tarn test` has used, with all its processes and parts. The runner books cores and memory by this.
-            # Don't edit it. Each run leaves a new test-costs.txt beside its logs: copy that here, best from a whole run of CI.
+            # Don't edit it. Each run leaves a new test-costs.txt beside its logs: copy that here, best from CI on a quiet machine.
             # seconds    cpu megabytes  job
             """;
 

@@ -4,6 +4,7 @@ import dev.tarn.runner.Execution.Outcome;
 import dev.tarn.runner.Result.Status;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -72,6 +73,7 @@ public final class Runner {
         Files.writeString(times, " start   wall    cpu     MB booked  passed failed skipped  job\n");
         out.print(Files.readString(times));
         List<Future<Outcome>> started = new ArrayList<>();
+        Thread watcher = Thread.ofPlatform().daemon().start(() -> watch(machine));
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Job> waiting = new ArrayList<>(jobs);
             waiting.sort(ORDER);
@@ -92,11 +94,26 @@ public final class Runner {
                 }));
             }
         }
+        watcher.interrupt();
         List<Outcome> outcomes = new ArrayList<>();
         for (Future<Outcome> outcome : started) {
             outcomes.add(outcome.get());
         }
         return outcomes;
+    }
+
+    private static void watch(Machine machine) {
+        CoreTimes cores = new CoreTimes();
+        try {
+            while (true) {
+                machine.observe(cores.busyShares());
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Prints the failures, and returns whether the run has passed. */

@@ -3,6 +3,7 @@ package dev.tarn.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MachineTest {
@@ -67,6 +68,21 @@ class MachineTest {
 
         use(machine.admit(shared(3).asGuess()), 0.5, 60);
         assertThat(machine.hasRoom(shared(2))).isTrue();
+    }
+
+    @Test
+    void coresThatOtherProgramsUseAreNotFree() {
+        use(machine.admit(shared(2).asGuess()), 1, 60);
+        keepBusy(0.25);
+        assertThat(machine.hasRoom(shared(2))).isTrue();
+        keepBusy(1);
+        assertThat(machine.hasRoom(shared(1))).isFalse();
+    }
+
+    private void keepBusy(double share) {
+        for (int second = 0; second < 20; second++) {
+            machine.observe(Map.of(0, 1.0, 4, share, 5, share, 6, share, 7, share));
+        }
     }
 
     private void use(Machine.Place place, double cores, int seconds) {
