@@ -7,6 +7,7 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.migrate.OldInputs;
@@ -73,7 +74,7 @@ public record FileRun(String digits, long checksum) {
         if (number() < highest.getNumber() && (!mayLackRows || highest.getUnnumberedMarks())) {
             throw isLower(feed, highest.getNumber());
         }
-        if (wasLeftByRestore(dataset, feed)) {
+        if (FileRuns.wasLeftByRestore(dataset, States.currentVersion(dataset), feed)) {
             throw refusal(
                     feed,
                     "had run " + highest.getNumber()
@@ -102,18 +103,9 @@ public record FileRun(String digits, long checksum) {
                         + underAnotherName(feed));
     }
 
-    private String underAnotherName(FeedOrBuilder feed) {
+    /** The end of an advice. */
+    public String underAnotherName(FeedOrBuilder feed) {
         return "write it with --feed " + feed.getName() + "-backfill --run " + number();
-    }
-
-    /** Whether a restore has replaced the rows since the highest run began, and left its marks as they were. */
-    private static boolean wasLeftByRestore(Dataset dataset, FeedOrBuilder feed) {
-        return feed.getTrust() != Feed.Trust.LOST
-                && States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
-                        .filter(push -> push.getOfRestore() && feed.getInputMs() <= push.getAsOfMs())
-                        .filter(push -> !feed.getRestored()
-                                || (feed.getRestoredPush() != 0 && feed.getRestoredPush() != push.getId()))
-                        .isPresent();
     }
 
     public static TarnException refusal(FeedOrBuilder feed, String cause) {

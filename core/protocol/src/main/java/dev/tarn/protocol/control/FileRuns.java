@@ -1,7 +1,9 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FeedOrBuilder;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.MarkTable;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +19,26 @@ public final class FileRuns {
 
     public static boolean isOfFiles(FeedOrBuilder feed) {
         return feed.hasRun() || feed.getInputsCount() > 0;
+    }
+
+    /** Whether a restore has replaced the version's rows since the feed's highest run began, and left the feed's marks as they were. */
+    public static boolean wasLeftByRestore(DatasetOrBuilder dataset, Version version, FeedOrBuilder feed) {
+        return isOfFiles(feed)
+                && feed.getTrust() != Feed.Trust.LOST
+                && States.pushBeneath(dataset, version.getPushId())
+                        .filter(push -> push.getOfRestore() && feed.getInputMs() <= push.getAsOfMs())
+                        .filter(push -> !feed.getRestored()
+                                || (feed.getRestoredPush() != 0 && feed.getRestoredPush() != push.getId()))
+                        .isPresent();
+    }
+
+    /** The dataset's feeds, for a backup of this version. Marks that don't describe its rows count as lost. */
+    public static List<Feed> inBackupOf(DatasetOrBuilder dataset, Version version) {
+        return dataset.getFeedsList().stream()
+                .map(feed -> wasLeftByRestore(dataset, version, feed)
+                        ? feed.toBuilder().setTrust(Feed.Trust.LOST).build()
+                        : feed)
+                .toList();
     }
 
     /** The position to which a finished run moves the mark of every partition. */

@@ -115,6 +115,11 @@ class RemadeDatasetsIT extends FedDataset {
         tarn("restore NAME --confirm --leave-feeds " + backup);
 
         assertThat(refusal(write)).contains("--feed hourly-backfill --run 2");
+        Path second = dir.resolve("second.backup");
+        tarn("export NAME " + second);
+        tarn("restore NAME --confirm " + second);
+        assertThat(refusal(write)).contains("--feed hourly-backfill --run 2");
+
         tarn(write.replace("hourly", "hourly-backfill"));
         tarn(write.replace("hourly", "hourly-backfill"));
         assertThat(rows()).containsExactly("1=105");

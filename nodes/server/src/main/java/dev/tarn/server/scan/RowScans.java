@@ -11,8 +11,11 @@ import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.protocol.runtime.Loop;
@@ -222,8 +225,10 @@ public final class RowScans {
 
         private KeptKey marksOf(RowCursor cursor, ScanRows call) {
             Dataset dataset = replica.dataset();
-            KeptMarks.Builder kept =
-                    KeptMarks.newBuilder().setPartition(id.partition()).addAllFeeds(dataset.getFeedsList());
+            Version version = States.version(dataset, call.getVersion()).orElse(States.currentVersion(dataset));
+            KeptMarks.Builder kept = KeptMarks.newBuilder()
+                    .setPartition(id.partition())
+                    .addAllFeeds(FileRuns.inBackupOf(dataset, version));
             // A restore sets the marks back first, and wakes the feeds only once the versions that they don't fit are
             // retired.
             boolean fit = !dataset.getLossUnmarked()

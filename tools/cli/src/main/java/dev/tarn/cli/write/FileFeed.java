@@ -57,7 +57,10 @@ final class FileFeed {
         long highest = epoch.feed().getRun().getNumber();
         if (run < highest || (isRerun && epoch.mayLackMarks())) {
             List<List<Long>> positions = FeedMarks.ask(client.admin(), dataset, epoch)
-                    .require(0, "Or push rows that have this input, and go on with run " + (highest + 1));
+                    .require(
+                            0,
+                            "Or push rows that have this input, and go on with run " + (highest + 1)
+                                    + ". If the rows have none of it, " + input.underAnotherName(epoch.feed()));
             if (run < highest && FileRuns.haveAllOf(run, positions)) {
                 throw input.isLower(epoch.feed(), highest);
             }
