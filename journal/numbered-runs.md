@@ -45,6 +45,6 @@ which finds the highest numbered run exactly. An unfinished last input takes the
 
 ## Limits
 
-- A feed has no checksum of a lower run. After a loss or a restore, the user must send those with their own files and in order.
+- A feed has no checksum of a lower run. After a loss or a restore, the user must send those with their own files. Their order is checked (`bugs/S1604-advice-after-a-restore-skips-a-run.md`).
 - A stored run whose name was no number, and which was not the last, can't be recognised. The upgrade step says to begin with a new input.
 - The cost of the closing appends was not measured.

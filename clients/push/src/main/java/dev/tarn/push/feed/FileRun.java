@@ -6,11 +6,15 @@ import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.migrate.OldInputs;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * One input of a feed of files. The feed keeps only its highest run, and judges each run by its number:
@@ -19,6 +23,7 @@ import dev.tarn.push.migrate.OldInputs;
  *   <li>A higher run is new. It is refused while the highest is unfinished, whose remaining rows could never count after it.
  *   <li>An equal run is sent again, and the marks leave out what has counted. It must have the same checksum.
  *   <li>A lower run is refused, unless a loss or a restore has taken some of its rows and no later run has been sent since.
+ *   <li>After a loss or a restore, a run is sent again only once all partitions have the run before it, whose rows it would shut out.
  * </ol>
  *
  * <p>The run's number leads the position of each mark, so the marks alone say which runs a partition has. See journal/numbered-runs.md.
@@ -27,16 +32,24 @@ import dev.tarn.push.migrate.OldInputs;
  * @param checksum of the files, and of the options that say what their rows mean
  */
 public record FileRun(String digits, long checksum) {
+    private static final long NONE = -1;
+
+    /** The feed's mark in each partition. */
+    public interface Positions {
+        /** Replicas lag, so it asks for a moment until they pass the test. Throws if the marks can't tell. */
+        List<List<Long>> of(Feed feed, Predicate<List<List<Long>>> wanted);
+    }
+
     public long number() {
         return Long.parseLong(digits);
     }
 
     /**
-     * Records the run in the feed, and returns whether it is new. The caller must still refuse a lower run if the marks have all of it.
+     * Records the run in the feed, and returns whether it is new.
      *
      * @param nowMs on the log's clock
      */
-    public boolean begin(Dataset dataset, Feed.Builder feed, long nowMs, Confirmed confirmed) {
+    public boolean begin(Dataset dataset, Feed.Builder feed, long nowMs, Positions positions, Confirmed confirmed) {
         if (!feed.getSource().isEmpty()
                 || feed.getRounds() > 0
                 || feed.getName().equals(Replays.OF_BACKUP)) {
@@ -45,7 +58,7 @@ public record FileRun(String digits, long checksum) {
         OldInputs.compare(dataset, feed, this, confirmed);
         long generation = FeedRules.generation(dataset);
         if (feed.hasRun() && number() <= feed.getRun().getNumber()) {
-            resume(dataset, feed, generation);
+            resume(dataset, feed, positions, confirmed);
             return false;
         }
         long last = feed.getRun().getNumber();
@@ -60,6 +73,7 @@ public record FileRun(String digits, long checksum) {
             FeedEpoch.nextEpoch(feed);
         }
         feed.setRun(Feed.Run.newBuilder()
+                        .setPrevious(feed.hasRun() ? last : NONE)
                         .setNumber(number())
                         .setChecksum(checksum)
                         .setGeneration(generation))
@@ -68,7 +82,8 @@ public record FileRun(String digits, long checksum) {
         return true;
     }
 
-    private void resume(Dataset dataset, Feed.Builder feed, long generation) {
+    private void resume(Dataset dataset, Feed.Builder feed, Positions positions, Confirmed confirmed) {
+        long generation = FeedRules.generation(dataset);
         Feed.Run highest = feed.getRun();
         boolean mayLackRows = !highest.hasGeneration() || highest.getGeneration() != generation;
         if (number() < highest.getNumber() && (!mayLackRows || highest.getUnnumberedMarks())) {
@@ -81,6 +96,16 @@ public record FileRun(String digits, long checksum) {
                             + " before a restore that left the feeds as they were, so nothing says which rows of run "
                             + number() + " are there. If the backup is older than that run, " + underAnotherName(feed));
         }
+        boolean mayHaveGap = mayLackRows && !highest.getUnnumberedMarks();
+        if (mayHaveGap || FeedEpoch.mayLackMarks(feed, generation)) {
+            List<List<Long>> marks = positions.of(
+                    feed.build(), asked -> !mayHaveGap || gap(highest, asked).isEmpty());
+            if (number() < highest.getNumber() && FileRuns.haveAllOf(number(), marks)) {
+                throw isLower(feed, highest.getNumber());
+            }
+            Optional<List<Long>> gap = mayHaveGap ? gap(highest, marks) : Optional.empty();
+            gap.ifPresent(lowest -> requireConfirmed(feed, lowest, confirmed));
+        }
         if (number() == highest.getNumber()) {
             if (highest.hasChecksum() && highest.getChecksum() != checksum) {
                 throw refusal(
@@ -92,6 +117,30 @@ public record FileRun(String digits, long checksum) {
                     .getRunBuilder()
                     .setChecksum(checksum)
                     .setGeneration(generation);
+        }
+    }
+
+    /** The lowest mark, if a run between it and this one may lack rows. The feed knows only which run came before the highest. */
+    private Optional<List<Long>> gap(Feed.Run highest, List<List<Long>> marks) {
+        long before = number() == highest.getNumber() && highest.hasPrevious() ? highest.getPrevious() : number() - 1;
+        return marks.stream()
+                .min(MarkTable.ORDER)
+                .filter(lowest -> before != NONE && !FileRuns.haveAllOf(before, List.of(lowest)));
+    }
+
+    private void requireConfirmed(FeedOrBuilder feed, List<Long> lowest, Confirmed confirmed) {
+        Object reached = lowest.isEmpty() ? "start" : lowest.get(0);
+        if (!confirmed.has(Check.UNFINISHED_INPUT, reached)) {
+            throw refusal(
+                    feed,
+                    "lacks rows since a loss or a restore, from "
+                            + (lowest.isEmpty()
+                                    ? "its first run"
+                                    : (lowest.equals(FileRuns.end(lowest.get(0))) ? "the run after " : "run ")
+                                            + reached)
+                            + " on. Write those runs again in their order, since run " + number()
+                            + " would shut the earlier ones out. If it is the first of them, or to go on without the others, add "
+                            + Check.UNFINISHED_INPUT.flag(reached));
         }
     }
 

@@ -10,6 +10,8 @@ import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.control.FileRuns;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,10 +22,12 @@ class FileRunTest {
             .setEpoch(1)
             .setTrust(Feed.Trust.WHOLE)
             .build();
+    private List<List<Long>> marks = List.of(List.of());
     private Confirmed confirmed = Confirmed.NONE;
 
     @Test
     void aLowerRunIsRefusedHoweverManyFollowAndTheFeedDoesNotGrow() {
+        write("999", 7);
         write("1000", 7);
         int bytes = feed.getSerializedSize();
         IntStream.rangeClosed(1001, 9000).forEach(run -> write(String.valueOf(run), 7));
@@ -56,10 +60,30 @@ class FileRunTest {
         write("6", 8);
         dataset.setLossesAccepted(1);
 
+        marks = List.of(FileRuns.end(4), FileRuns.end(6));
         assertThat(begin("5", 7)).isFalse();
+        marks = List.of(FileRuns.end(5), FileRuns.end(6));
+        assertThatThrownBy(() -> begin("5", 7)).hasMessageContaining("is lower");
         assertThat(begin("6", 8)).isFalse();
         assertThat(feed.getUnfinished()).isTrue();
         assertThatThrownBy(() -> begin("5", 7)).hasMessageContaining("is lower");
+    }
+
+    @Test
+    void noRunThatIsSentAgainShutsAnEarlierOneOutUnasked() {
+        List.of("10", "20", "30").forEach(run -> write(run, 7));
+        dataset.setLossesAccepted(1);
+        marks = List.of(FileRuns.end(10), FileRuns.end(30));
+
+        assertThatThrownBy(() -> begin("30", 7)).hasMessageContaining("from the run after 10 on");
+        assertThatThrownBy(() -> begin("20", 7)).hasMessageContaining("--confirm=unfinished-input@10");
+        confirmed = Confirmed.parse("unfinished-input@10");
+        assertThat(begin("20", 7)).isFalse();
+        marks = List.of(List.of(20L, 5L, 2L), FileRuns.end(30));
+        assertThatThrownBy(() -> begin("30", 7)).hasMessageContaining("from run 20 on");
+        assertThat(begin("20", 7)).isFalse();
+        marks = List.of(FileRuns.end(20), FileRuns.end(30));
+        assertThat(begin("30", 7)).isFalse();
     }
 
     @Test
@@ -163,7 +187,8 @@ class FileRunTest {
 
     private boolean begin(String run, long checksum) {
         Feed.Builder changed = feed.toBuilder();
-        boolean isNew = new FileRun(run, checksum).begin(dataset.build(), changed, 1, confirmed);
+        boolean isNew =
+                new FileRun(run, checksum).begin(dataset.build(), changed, 1, (asked, wanted) -> marks, confirmed);
         feed = changed.build();
         return isNew;
     }

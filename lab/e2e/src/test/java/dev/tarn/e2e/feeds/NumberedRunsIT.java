@@ -107,6 +107,7 @@ class NumberedRunsIT extends FedDataset {
 
         tarn("restore NAME --confirm " + dir.resolve("a.backup") + " " + dir.resolve("b.backup"));
         assertThat(refusal(power(11))).contains("has not finished run 10");
+        assertThat(refusal(power(10))).contains("would shut the earlier ones out");
         if (before > 0) {
             assertThat(refusal(power(before - 1))).contains("needs no retry");
         }

@@ -3,6 +3,7 @@ package dev.tarn.cli.write;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
@@ -15,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
 import dev.tarn.push.feed.FeedMarks;
@@ -22,12 +24,17 @@ import dev.tarn.push.feed.FileRun;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Marks the rows of a {@link FileRun}, so that each counts once however often it is written. Blocks. */
 final class FileFeed {
+    private static final int TRIES = 12;
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
     private final TarnClient client;
     private final Dataset dataset;
     private final long run;
@@ -51,23 +58,27 @@ final class FileFeed {
         epoch = FeedEpoch.open(client.admin(), dataset, name, feed -> {
             Dataset now = States.requireDataset(
                     client.admin().state(), dataset.getSpec().getName(), dataset.getId());
-            isNew.set(input.begin(now, feed, nowMs, confirmed));
+            isNew.set(
+                    input.begin(now, feed, nowMs, (asked, wanted) -> positions(now, asked, input, wanted), confirmed));
         });
         isRerun = !isNew.get();
-        long highest = epoch.feed().getRun().getNumber();
-        if (run < highest || (isRerun && epoch.mayLackMarks())) {
-            List<List<Long>> positions = FeedMarks.ask(client.admin(), dataset, epoch)
-                    .require(
-                            0,
-                            "Or push rows that have this input, and go on with run " + (highest + 1)
-                                    + ". If the rows have none of it, " + input.underAnotherName(epoch.feed()));
-            if (run < highest && FileRuns.haveAllOf(run, positions)) {
-                throw input.isLower(epoch.feed(), highest);
-            }
-        }
         numbersMarks = !epoch.feed().getRun().getUnnumberedMarks();
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
         ids = new FeedIds(rules, epoch, numbersMarks ? run : 0);
+    }
+
+    private List<List<Long>> positions(Dataset now, Feed feed, FileRun input, Predicate<List<List<Long>>> wanted) {
+        FeedEpoch stored = new FeedEpoch(FeedRules.indexOf(now, feed.getName()), feed, FeedRules.generation(now));
+        String wayOn = "Or push rows that have this input, and go on with run "
+                + (feed.getRun().getNumber() + 1) + ". If the rows have none of it, " + input.underAnotherName(feed);
+        for (int tries = 1; ; tries++) {
+            List<List<Long>> positions =
+                    FeedMarks.ask(client.admin(), now, stored).require(0, wayOn);
+            if (tries == TRIES || wanted.test(positions)) {
+                return positions;
+            }
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
     }
 
     boolean isRerun() {
