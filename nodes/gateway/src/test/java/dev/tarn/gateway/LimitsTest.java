@@ -144,7 +144,7 @@ class LimitsTest {
             gateway.freeze().complete(null);
             // This counts garbage too, which is about two thirds of it.
             assertThat((threads.getTotalThreadAllocatedBytes() - before) / clients)
-                    .isLessThan(3 * 128 << 10);
+                    .isLessThan(384 << 10);
 
             gateway.datasets.answering.complete(null);
             for (Socket caller : callers) {
