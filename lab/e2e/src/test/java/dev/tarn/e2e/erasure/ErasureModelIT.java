@@ -316,9 +316,14 @@ class ErasureModelIT {
     private void load(Export input, String command, String... options) {
         taken.add(command + " " + Path.of(input.file()).getFileName());
         try {
-            Advice.follow(
-                    cluster,
-                    ObjectArrays.concat(new String[] {command, "members", input.file()}, options, String.class));
+            String[] words =
+                    ObjectArrays.concat(new String[] {command, "members", input.file()}, options, String.class);
+            // Only the push of an earlier export may need a confirmation.
+            if (command.equals("push") && exports.contains(input)) {
+                Advice.follow(cluster, words);
+            } else {
+                cluster.tarn(words);
+            }
             rows.putAll(input.rows());
         } catch (AssertionError refusal) {
             String ledger = InheritedErasuresIT.ledgerIn(refusal.getMessage());
