@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,7 @@ class RollingUpgradeIT {
             // That region comes back on this release, beside the others' old controllers and servers.
             assertThat(cluster.local().start(lost, PATIENCE)).isEmpty();
             awaitBatchesOf(spark);
+            awaitIngestion();
             assertThat(cluster.tarn("status").get("upgrade").toString()).contains("Region east needs");
             restart(cluster.local()::kill, Role.CONTROLLER, Role.SERVER, Role.GATEWAY);
         });
@@ -218,6 +220,13 @@ class RollingUpgradeIT {
                 .atMost(PATIENCE)
                 .failFast(spark::assertRuns)
                 .until(() -> datasets.sparkEvents() >= before + 3 * SparkJob.ROWS_PER_BATCH);
+    }
+
+    private void awaitIngestion() {
+        LongSupplier count =
+                () -> cluster.tarn("get", "ingested", "0").at("/values/0/n").asLong();
+        long before = count.getAsLong();
+        await("events of the ingest").atMost(PATIENCE).until(() -> count.getAsLong() >= before + 20);
     }
 
     private Program start(String name, ProcessBuilder command) throws IOException {

@@ -33,8 +33,8 @@ class MonitoringIT {
     void everyMetricOfTheAlertsTheDashboardAndTheManualExists() throws IOException {
         // A gateway's timers appear with its first request.
         // A dataset's meters appear with the next census, and a log node's with the first record of its stream.
-cluster.tarn("dataset", "create", "metered", "--bytes", "--partitions", "1");
-cluster.cut("metered");
+        cluster.tarn("dataset", "create", "metered", "--bytes", "--partitions", "1");
+        cluster.cut("metered");
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> !overview().get("traffic").isEmpty());
         // Only a secure cluster has this one.
