@@ -13,6 +13,8 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
@@ -260,7 +262,7 @@ final class GroupUser {
         Map<Member, RestoreJob.Part> parts =
                 Maps.toMap(members, member -> backups.get(member).part(describe(member), false));
         RestoreJob restore = new RestoreJob(client.tarn(), List.copyOf(parts.values()));
-        if (commands.attempt("begin", restore.hold(true), calm).isEmpty()) {
+        if (commands.attempt("begin", restore.hold(true), true).isEmpty()) {
             return;
         }
         serve("restore", members, member -> {
@@ -268,9 +270,20 @@ final class GroupUser {
             var data = new Oracle.Push(
                     "restore " + ranks, false, backup.meaning.of().label(), member.now(), Map.of(), backup.meaning);
             return hold(
-                    member, data, commands.attempt("begin", restore.begin(parts.get(member)), calm), backup::writeTo);
+                    member,
+                    data,
+                    commands.attempt("begin", restore.begin(parts.get(member)).exceptionally(this::excuseUndo), true),
+                    backup::writeTo);
         });
         sendAgain(world.pick(members));
+    }
+
+    /** Among faults, a command can be silent for long enough that the controllers undo its restore. */
+    private PushJob excuseUndo(Throwable failure) {
+        TarnException cause = TarnException.from(failure);
+        throw !calm && cause.getMessage().contains("was undone, or another has taken its place")
+                ? new TarnException(ErrorCode.UNAVAILABLE, cause.getMessage())
+                : cause;
     }
 
     private void lose(Member member) {

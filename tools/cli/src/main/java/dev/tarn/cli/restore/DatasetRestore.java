@@ -78,9 +78,7 @@ final class DatasetRestore {
         try {
             await(restore.hold(confirmed));
             jobs = await(StreamMarks.all(parts.stream().map(restore::begin).toList()));
-            all.forEach(one ->
-                    notes.accept("The restore of " + one.dataset.getSpec().getName()
-                            + " has taken its cut: writes and patches from now on are kept."));
+            jobs.forEach(job -> notes.accept(announcement(job.dataset())));
             long keys = 0;
             for (int i = 0; i < all.size(); i++) {
                 keys += all.get(i).upload(jobs.get(i), notes);
@@ -110,6 +108,15 @@ final class DatasetRestore {
     private RestoreJob.Part carryIds() {
         return new RestoreJob.Part(
                 dataset, BackupRows.carryIds(client, dataset, backup, export), feeds, files.listedBytes());
+    }
+
+    private static String announcement(Dataset begun) {
+        return "The restore of " + begun.getSpec().getName()
+                + " has taken its cut: writes and patches from now on are kept."
+                + (begun.getRestore().getRewinds()
+                        ? " But the feeds will send their messages since the backup again, and those land on top. Write or"
+                                + " patch a key that a feed also writes only once that feed has caught up."
+                        : "");
     }
 
     /** Returns the number of keys. */

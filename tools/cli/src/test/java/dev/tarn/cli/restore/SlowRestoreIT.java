@@ -13,7 +13,6 @@ import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -45,6 +44,7 @@ class SlowRestoreIT {
 
     private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final TarnClient client = TarnClient.connect(cluster.config(), "east");
+    private final List<String> notes = new ArrayList<>();
 
     @TempDir
     Path dir;
@@ -144,6 +144,21 @@ class SlowRestoreIT {
         assertThat(rows()).containsExactly("a=1", "b=1", "fed=3");
     }
 
+    /** The limit S1605. A message that is sent again is as late as that of a feed which lags. */
+    @Test
+    void resentMessagesLandOnTopOfAPatchAndTheRestoreSaysSo() throws IOException {
+        backUp("slow-resent", true);
+        feed(2);
+
+        restore(true, () -> patch("fed"));
+        feed(2);
+
+        assertThat(notes).anyMatch(note -> note.contains("only once that feed has caught up"));
+        assertThat(rows()).contains("fed=3");
+        patch("fed");
+        assertThat(rows()).contains("fed=2");
+    }
+
     /** S1501. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -240,7 +255,7 @@ class SlowRestoreIT {
             cluster.tarn("dataset", "delete", name, "--confirm");
             create(name);
         };
-        assertThatThrownBy(() -> restore(true, remake, () -> {})).isInstanceOf(TarnException.class);
+        assertThatThrownBy(() -> restore(true, remake, () -> {})).hasMessageContaining(name);
         assertThat(rows()).isEmpty();
     }
 
@@ -258,6 +273,7 @@ class SlowRestoreIT {
                     new DatasetRestore(client, await(client.admin().describe(name)), files, false);
             beforeCut.run();
             DatasetRestore.run(client, List.of(restore), confirmed, note -> {
+                notes.add(note);
                 if (note.contains("writes and patches from now on are kept")) {
                     assertDoesNotThrow(afterCut::run);
                 }
