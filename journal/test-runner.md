@@ -63,3 +63,61 @@ of all cores before the build is counted, and a third of the machine idles durin
 
 An earlier run beside other heavy work, at a load of 300 to 500, failed `RegionLossIT` and timed out in six of the log's tests. On this kernel each session gets an equal share of the CPU,
 and those tests' nodes all shared one. With a session for each node they passed, unchanged.
+
+## Booking by measurements
+
+**Problem.** Release 0.5.0's CI took 30 minutes. Its plan was written by hand, lacked 36 of 121 end-to-end classes, and booked 61,900 core-seconds. The aims were 15 minutes
+on 32 cores, and 10 for `./tarn test` on eight. The guess was that waiting tests book several times what they use.
+
+**Both aims are missed, and CI is no quicker.** The one whole run took 2,181 s, with nearly every booking still a guess, and with other work on the machine. Replaying the queue over
+its measurements predicts 33 minutes. `./tarn test` was not timed on eight cores.
+
+**The guess was wrong.** With all their processes counted, the jobs use about 42,000 CPU-seconds, which is 22 minutes of all 32 cores. Overload in the run's last third inflates that somewhat.
+Most end-to-end jobs use one to three cores, so the default of two was about right. No order or booking can reach 15 minutes: the tests must compute less.
+
+| Jobs | CPU-seconds |
+|---|--:|
+| `lab/upgrade` | 9,100 |
+| `ChaosIT` and the two overload classes, which book 15,000 core-seconds of their own | 7,400 |
+| The simulation | 3,000 |
+| The linters | 470 |
+| All the rest, mostly `lab/e2e` and the log's faults | about 22,000 |
+
+### What each change gained by itself
+
+These are single runs on three cores of a busy machine. Like runs differ by about a tenth.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Eight classes on one region run at once, not in turn | 263 s, 195 CPU-s | 112 s, 183 CPU-s | Yes, on five lines of the plan |
+| Only the quick compiler in `lab/e2e`'s test JVMs: `ExportsIT`, with its cluster | 47 CPU-s | 37 | Yes |
+| The parallel collector in the simulation: 150 schedules | 201 CPU-s | 168 | Yes |
+| Huge pages and a young generation of 512 MB on top | 168 CPU-s | 154 | Yes. The JVM of 2,000 schedules reached 13 GB, which was not compared with G1 |
+| The simulation in three JVMs, not six | | Each JVM compiles for about 60 CPU-s | Yes |
+| `restore`, `feeds` and `group` run in the test's JVM | 1 to 2 CPU-s a call | Not measured apart | Yes |
+| A shorter run starts no JVM for a class that is tagged `long` | | Not measured apart | Yes |
+| Nodes and commands compile later (`CompileThresholdScaling` 5 and 20), without inlining, with huge pages, or without perf data: one region's start | 8.0 and 8.2 CPU-s | 7.6 and 9.3, 9.6, 7.6, 8.3 | No |
+| An ahead-of-time cache trained on `tarn push`, in place of the class archive | 2.8 CPU-s for a push, 2.0 for a get | 2.4 and 1.9, and `--version` rose from 1.0 to 1.4 | No |
+
+Running at once saves little CPU, since one idle region takes only 0.2 cores. Ten small datasets added nothing to that, so classes that run at once needn't delete theirs. Three regions take 58 CPU-s to start, and 1.25 cores with one dataset.
+Classes whose feeds and restores were being rewritten still run in turn: 6% doesn't pay for two classes that choose one name.
+
+### Measuring
+
+The shell's `times` missed every node that `tarn local up` leaves behind, and knew no memory. The runner now samples `/proc` each second, and follows a process after its parent has gone.
+Walking each job's descendants apart cost 2% of a core for each job, so all jobs share one reading.
+
+**What failed.** A job without a measurement is booked at what it has used so far, and at first the runner counted only its own jobs. When other tests took ten cores, its jobs used less, which looked like room.
+It kept starting more, and the load reached 680. No test failed from that. It now subtracts what other programs use, which has a unit test but has not met such a load again.
+
+So not all of the first `test-costs.txt` is as measured. End-to-end jobs that ended in the overload have their time divided by 1.4, which restores about the old plan's bookings. `RollingUpgradeIT`'s time is an estimate, and the unit jobs of that period have no line.
+The next run on a quiet machine should replace the file.
+
+The slack of a quarter stays. A tenth would save about four minutes in the replay, but the healthy part of the run was at a quarter, with 24 to 30 cores busy.
+
+### Leads
+
+- `lab/upgrade` takes over a fifth of the CPU in three classes. Its nodes under `faketime`, and those of the earlier release, can't use the class archive. Nobody has profiled it.
+- Idle nodes poll: one region switches context about 1,200 times a second. That is the product's cost, and every job pays it.
+- A command needs 1 CPU-s even for `--version`, and commands were a quarter of the CPU of the eight classes above.
+- Variants of loading and restoring were not moved into the simulation.
