@@ -72,7 +72,7 @@ public final class BufferBudget {
     }
 
     /** Whether half of it is taken. It takes no lock. */
-    boolean isTight() {
+    public boolean isTight() {
         return pooledBytes >= limitBytes / 2;
     }
 

@@ -19,10 +19,11 @@ public record RedisCommand(String name, List<byte[]> arguments, long arrivalNano
     private static final int WORD_OVERHEAD_BYTES = 64;
 
     static RedisCommand of(List<byte[]> words) {
+        // Thousands of connections may each have many waiting, so a command shares its name, and keeps no spare room.
+        String name = Ascii.toUpperCase(new String(words.getFirst(), UTF_8));
+        RedisVerb verb = RedisVerb.named(name);
         return new RedisCommand(
-                Ascii.toUpperCase(new String(words.getFirst(), UTF_8)),
-                words.subList(1, words.size()),
-                System.nanoTime());
+                verb == null ? name : verb.toString(), List.copyOf(words.subList(1, words.size())), System.nanoTime());
     }
 
     static String text(byte[] bytes) {

@@ -43,6 +43,9 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
     /** Until a connection has read something, nobody knows how large its values are. */
     private static final int FIRST_RUN_KEYS = 4;
 
+    /** A key that is being read takes more heap than its command, and no budget counts that. */
+    private static final int TIGHT_RUN_KEYS = 32;
+
     private static final long ARGUMENT_BYTES = 24;
     private static final long MAX_RUN_BYTES = 4 << 20;
     private static final Set<String> BEFORE_LOGIN = Set.of("AUTH", "HELLO", "QUIT");
@@ -267,7 +270,8 @@ public final class RedisConnection extends CallerConnection<RedisCommand> {
     /** A client that reads slowly then holds little, however much it has asked for. */
     private long keysPerRun() {
         long bytes = Math.min(MAX_RUN_BYTES, resources.replies.spareBytes());
-        return bytesPerKey == 0 ? FIRST_RUN_KEYS : Math.min(MAX_RUN, bytes / bytesPerKey);
+        long most = resources.requests.isTight() ? TIGHT_RUN_KEYS : MAX_RUN;
+        return bytesPerKey == 0 ? FIRST_RUN_KEYS : Math.min(most, bytes / bytesPerKey);
     }
 
     /** The command as a read, if it can share a batch-get with this view. */
