@@ -1,0 +1,48 @@
+# An independent test of the cures of 0.6.0
+
+A model that wrote none of the code had an hour to make the changes since 0.5.0 lose data or answer wrongly. It read the code where two features meet, and
+tried each suspicion on real processes, with four cores of a crowded machine. The scripts are in [`trials/bugs`](trials/bugs). Each exits with 1 if it shows
+its bug, and `CONTROL=1` leaves the trigger out. All six finds came from reading, and none from a load.
+
+## What it found
+
+| Id | What happened | How it ended |
+|---|---|---|
+| S1600 | A nightly push that was served while a restore loaded was replaced without a word, and no rollback was left | Fixed: the push is aborted |
+| S1601 | After the restore of a push that gave no time, an older patch replaced its rows | Fixed, but for one case: with `OLD=1`, a backup by 0.5.0 of an undated push that followed a dated one, it still showed at the last rerun |
+| S1602 | Beside controllers of 0.5.0, the new command's undated push went by a stored rewind and hid a write. Each release had its guard in the other program | Fixed: the pusher refuses too |
+| S1603 | After a restore with `--leave-feeds`, a backup and a second restore, the rerun of a discarded run succeeded and saved nothing | Fixed: the rerun is refused |
+| S1604 | After the restore of a backup during which runs had passed, a refusal's own advice skipped a run for good. So did a killed lower run | Fixed: a run waits for the one before |
+| S1605 | Messages that a feed sends again landed on top of the writes and patches that the restore had said it keeps | Open. The command and the manual now warn of it, but the behaviour is unchanged |
+
+The scripts of S1600 to S1604 were run again after their fixes, and passed.
+
+## What held
+
+- `running_feeds_through_undone_restores.py`, one seed and one region: a running `ingest` and numbered runs kept exact sums through four served restores and three
+  rounds of undone ones, with killed and replaced commands and backups by 0.5.0's command. That seed drew no growth or erasure.
+- `feeds_of_the_last_release.py`: unfinished inputs of 0.5.0 with no feed, no run and a run that is no number, before and after a restore. Also a topic's feed across the upgrade, and
+  0.5.0's restore of a new backup in format 5. Its kill of 0.5.0's restore came too late, so no feed was left paused.
+- `rival_counts_add_up.py`: 3,284 `HSET`s and `HDEL`s of six rivals at the cluster port, through a growth, a patch, a rollback and a server's kill. The counts of eight keys added up. Four
+  keys had an unknown outcome, and were not judged.
+- By hand: write ids, an erasure and a patch during a restore's load; a group's restore with patches, and its refused rollback; missing and repeated parts; patches and pushes as of an old cut.
+- A wrong guess: undated patches of 0.5.0 do have a time, so older data doesn't undo them after the upgrade.
+
+## The checker
+
+Both ran with `TINY=1`, which is one server and one controller a region, at a load average of about 200.
+
+- `lab/check/run nodes --seed 160012 --minutes 2 --rate 0.05` found no violation in 35,431 saved writes and four faults. It was too short to test promise 11, and said so, so it is no pass.
+- `features.py nodes --seed 160011` ended in the script, since its fault `roll` needs two servers a region. The same seed with four chosen faults and 1.5 minutes judged 21,205 answers,
+  and found none wrong. Its verdict was `broken` all the same, for 151 failed reads. The four that it listed came during `kill_server`, which at this size kills every replica.
+  Growths were still running at its end. Both scripts still need a run at full size.
+
+## Seen, and not reported as bugs
+
+- While a deleted dataset with erasures is restored under its name, writes are refused with a question about its ledger, though the command has said that writes are kept.
+- Once a patched version is restored into a new dataset, a full push without `--as-of` is taken again, since that version has no patches.
+
+## Not tried
+
+Closes on TLS, certificates and `--tombstones` were only read. Nothing was run on accepted losses, checkpoints, canaries, Spark or embedded readers beside a restore, on a controller's death within
+a restore's steps, on feeds that 0.5.0 left paused, on its feeds running into format 6, on real cluster clients of Redis, or on the move from an existing Kafka. `tarn explain` was run once.
