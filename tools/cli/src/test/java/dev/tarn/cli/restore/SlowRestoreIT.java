@@ -11,6 +11,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.testing.TestCluster;
@@ -144,9 +145,9 @@ class SlowRestoreIT {
         assertThat(rows()).containsExactly("a=1", "b=1", "fed=3");
     }
 
-    /** The limit S1605. A message that is sent again is as late as that of a feed which lags. */
     @Test
-    void resentMessagesLandOnTopOfAPatchAndTheRestoreSaysSo() throws IOException {
+    @KnownBug(value = "S1605", failsWith = "the patched key")
+    void aResentMessageDoesNotCountOverAPatchThatHasIt() throws IOException {
         backUp("slow-resent", true);
         feed(2);
 
@@ -154,9 +155,7 @@ class SlowRestoreIT {
         feed(2);
 
         assertThat(notes).anyMatch(note -> note.contains("only once that feed has caught up"));
-        assertThat(rows()).contains("fed=3");
-        patch("fed");
-        assertThat(rows()).contains("fed=2");
+        assertThat(rows()).as("the patched key").contains("fed=2");
     }
 
     /** S1501. */
