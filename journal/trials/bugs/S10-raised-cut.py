@@ -9,7 +9,7 @@ from plain import *
 with Plain(servers=1) as c:
     c.create({"n": "long"}, "--partitions", 6)
     c.write({"key": "warm", "value": {"n": 1}})
-    bugs = []
+    bugs, read = [], 0
     for log in c.nodes(role="log"):
         sent, numbers, stop = {}, itertools.count(), threading.Event()
 
@@ -44,9 +44,11 @@ with Plain(servers=1) as c:
             continue
         later = [key for key, began in sent.items() if began > as_of.timestamp()]
         answer = c.get(*later)
+        read += 1
         hidden = [sent[key] - as_of.timestamp() for key, row in zip(later, answer["values"]) if row is None]
         print(f"{log['name']}: {len(hidden)} of {len(later)} hidden; lag {answer['lag_ms']} ms; load {os.getloadavg()[0]:.0f}")
         if hidden:
             bugs.append(f"{len(hidden)} saved writes read as absent, though sent up to {max(hidden):.1f} s after the push's as-of time")
             break
+    setup(read, "no round read its keys")
     verdict(bugs)

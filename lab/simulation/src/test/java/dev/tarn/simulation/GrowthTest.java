@@ -57,6 +57,7 @@ class GrowthTest {
             application.start();
             quiet.world.scheduler.await(5_000, application::behind);
             grow(quiet, 4);
+            int failedScans = 0;
             for (int step = 0; step < 40; step++) {
                 quiet.put(step % Rows.KEYS, 10 + step);
                 List<Long> scanned;
@@ -66,6 +67,7 @@ class GrowthTest {
                     // The manual lets a scan fail if its base is replaced under it. The next one must be whole.
                     assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
                     assertThat(e).hasMessageEndingWith("is closed");
+                    assertThat(++failedScans).as("the scans that one rewrite has ended").isOne();
                     scanned = scan(quiet, application);
                 }
                 assertThat(scanned).containsExactlyInAnyOrderElementsOf(KEYS);

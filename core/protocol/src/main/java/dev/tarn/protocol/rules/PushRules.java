@@ -159,13 +159,14 @@ public final class PushRules {
         }
         if (States.inFormat(state, 5)) {
             push.setSchemasOver(PushSchemas.newestShown(dataset)).setByUnmeasuredClock(begin.getByUnmeasuredClock());
-            if (undated && PushKind.of(push) == PushKind.FULL) {
-                // JSON Lines state no time, and neither do older exports of an undated push.
-                Exported export = begin.getExported();
-                boolean statesTime = export.getBegunMs() > 0 || export.getAsOfMs() > 0;
-                push.setBegunMs(statesTime ? export.getBegunMs() : begin.getResolvedAsOfMs());
-            }
             Restores.noteOrigin(dataset, push, begin);
+            if (undated && PushKind.of(push) == PushKind.FULL) {
+                // An export that doesn't say may be of an undated push, which kept its predecessor's as-of time.
+                Exported export = begin.getExported();
+                boolean isKnown = export.hasBegunMs()
+                        || (export.getAsOfMs() > 0 && (export.hasEventsFromMs() || push.getHoldsStreamedWrites()));
+                push.setBegunMs(isKnown ? export.getBegunMs() : begin.getResolvedAsOfMs());
+            }
             Origins.begin(dataset, push, before, begin, cut);
         }
         if (begin.getRestoreId() != 0) {

@@ -1,5 +1,8 @@
 package dev.tarn.e2e.push;
 
+import dev.tarn.testing.CommandRunner;
+import dev.tarn.e2e.support.WrongClock;
+import dev.tarn.e2e.support.GatewayFixture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -120,6 +123,16 @@ class AsOfIT {
         push(row(2), hoursAgo(2));
         push(row(1), "--patch", hoursAgo(1));
         assertThat(rows()).containsExactly("{'id':1,'n':1}");
+    }
+
+    @Test
+    void suchAPushIsDatedByTheLogsClockAndNotItsMachines() throws IOException {
+        GatewayFixture.assumeInstalled("faketime", "--version");
+        create("asof-slow-clock");
+        ProcessBuilder night = WrongClock.by("-2h", cluster.command("push", name, row(2)));
+        assertThat(CommandRunner.run(night, "").exitCode()).isZero();
+
+        assertThat(refusal(row(1), "--patch", hoursAgo(1))).contains("counts as of its start");
     }
 
     @Test
