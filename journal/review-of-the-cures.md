@@ -7,11 +7,11 @@ nine [limits](limits.md) are sound. **It only read.** It built nothing and ran n
 
 | Test | How | State |
 |---|---|---|
-| `GroupUser` | Among faults, any refusal of a restore's start passes, where none did. Only the refusal after a late hold needs an excuse | Open |
+| `GroupUser` | Among faults, any refusal of a restore's start passes, where none did. Only the refusal after a late hold needs an excuse | Mended: it excuses only that refusal |
 | `GrowthTest.eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader` | The old test demanded more than the manual, which lets a scan throw `UNAVAILABLE`. But the new one lets all 40 first scans fail, though one rewrite replaces the base once. No wrong scan can pass | Open |
-| `RollingUpgradeIT`, with kills | Nothing shows that the `ingest` of 0.5.0 saved anything during the upgrade, since the new one catches up before the sums are compared. The sums are still exact | Open |
-| `ErasureModelIT` | Pushes, patches and writes now confirm any check, where a refusal failed the test. Only the push of an export did so before. Its checks of rows and files are the same | Open |
-| `SlowRestoreIT.itStopsIfItsDatasetJoinsAGroupOrIsMadeAnew` | It takes any `TarnException`, where the message had to name the dataset | Open |
+| `RollingUpgradeIT`, with kills | Nothing shows that the `ingest` of 0.5.0 saved anything during the upgrade, since the new one catches up before the sums are compared. The sums are still exact | Mended: it must save after the lost region is back |
+| `ErasureModelIT` | Pushes, patches and writes now confirm any check, where a refusal failed the test. Only the push of an export did so before. Its checks of rows and files are the same | Mended |
+| `SlowRestoreIT.itStopsIfItsDatasetJoinsAGroupOrIsMadeAnew` | It takes any `TarnException`, where the message had to name the dataset | Mended |
 | `AsOfIT`, for `OvertakenInputIT` | It lacks two cases whose harm is still possible: an old patch after an undated push from a machine with a slow clock, and one beside an undated push that is still being written. By its code, the rule covers both | Open |
 | `trials/bugs/S10-raised-cut.py` | It passes without reading a key if each second push is refused. The original demanded that push | Open |
 
@@ -32,8 +32,9 @@ nine [limits](limits.md) are sound. **It only read.** It built nothing and ran n
 - **The runner and `scripts/test-plan.txt`.** Every class still runs, and the three timed jobs keep their cores. Classes that share a cluster at once can't reach its nodes. The end-to-end tests' own JVMs no longer use the optimising compiler.
 - **`RestoreIT`, `BackupIT`, `OpenLoadsIT`, `AwkwardRestoresIT`, `FeedModelIT`, `NumberedRunsIT`, `ErasureIT`, `InheritedErasuresIT`, `RedisClientsIT`, `OldGatewayTest`, `CutsTest` and `DoubtfulCutsTest`.** `NumberedRunsIT` kills a smaller file under a quota, so the kill can no longer come too late.
 - **`RedisCountsIT`, for `RedisCountsTest`.** It races real writers where the old test placed them, and the oracle judges counts under faults.
+- **Later changes.** `FileRunTest`, `NumberedRunsIT`, `RemadeDatasetsIT`, `LimitsTest` and `TlsCloseTest` only demand more. `lab/check/features.py` now confirms a run that would shut earlier ones out, whenever that is refused and not only after a loss. Its sums are judged as before.
 - **The fan-out shapes.** The three new ones only add. The old ones now go through a push, which is harder, but hold 33,000 keys in place of 100,000. So their figures can't be compared with those of 0.5.0.
-- **Stand-ins for scripts.** Those for H1507, S1501 and W1504 demand more. Those for S1502, H698 and S609, and the two wrappers, keep their verdicts. `tls_close_behind_a_pipeline.py` is a further variant.
+- **Stand-ins for scripts.** Those for H1507, S1501 and W1504 demand more. Those for S1502, H698, S602, W641 and S609, and the two wrappers, keep their verdicts. `tls_close_behind_a_pipeline.py` is a further variant.
 
 `TestCluster.tarn` takes a cut again, up to five times, at any refusal that begins "The cut was taken before". That is wider than its stated reason, a checkpoint. It hides no wrong answer, but it would hide a false refusal that comes only now and then.
 
@@ -53,29 +54,36 @@ nine [limits](limits.md) are sound. **It only read.** It built nothing and ran n
 | Limit | The argument | The test | The sentence |
 |---|---|---|---|
 | S617 | Sound | Shows the harm over Redis and HTTP, and that a deadline stops it | True and plain |
-| S930 | Sound only as a trade: an exact rule exists, and the entry says so. The outcome is linearizable | Asserts the stamp's grace and its bound. No write is appended, and no client is killed | Understates it. The grace covers all keys of a client that has met another writer at any key in the last 10 minutes |
+| S930 | Sound only as a trade: an exact rule exists, and the entry says so. The outcome is linearizable | Asserts the stamp's grace and its bound. No write is appended, and no client is killed | It understated the limit, and is corrected. The grace covers all keys of a client that has met another writer at any key in the last 10 minutes |
 | W664 | Sound | Asserts the cut on both sides of the error. It reads no row, as the expected failure did | True |
 | O6 | Sound | Shows the hidden write, with a later time standing in for two wrong clocks | True, to within the second by which the clocks may differ |
 | W662 | Sound | Shows both outcomes for text and a marked folder, but not for Avro | True and plain |
 | S1273 | Sound | Shows the key in a dataset that wasn't named, and its absence in those that were | True, but too long to be plain |
 | W520 | Sound | Shows exactly one more count, on a new backup without its ids | True and plain |
-| S634 | Sound | Shows a paused reader, but not one that is cut off | True, but it omits that a reader which never runs again keeps the rows |
-| H1181 | Sound | Shows that a killed node loses nothing. Nothing tests that the node ends | True, but it also holds on systems other than Linux |
+| S634 | Sound | Shows a paused reader, but not one that is cut off | It omitted that a reader which never runs again keeps the rows, and is corrected |
+| H1181 | Sound | Shows that a killed node loses nothing. Nothing tests that the node ends | It omitted systems other than Linux, and is corrected |
 
-None of the eight promises is weaker than in 0.5.0, and neither is any other sentence of their page. Two weaker guarantees lie outside it, and both were decided:
+None of the eight promises is weaker than in 0.5.0, and no sentence that their page had then is weaker. Two guarantees of the guides are weaker, and both were decided:
 
-- A restore keeps the writes from its cut on, and no longer those from its start.
+- A restore keeps the writes from its cut on, and no longer those from its start. The page of promises now says so.
 - A push no longer stops over tombstones that a feed has placed by their timestamps.
+
+## A tenth limit, which isn't sound
+
+[S1605](bugs/S1605-resent-messages-land-on-later-writes.md) was declared a limit during this review. After a restore, a resent put replaces a newer saved write, and a resent addition counts again over a patch that has it. Release 0.5.0 does the same.
+
+Its test asserts that behaviour, and its sentence is true. But its entry shows no two runs with the same bytes, and only says that two cures were weighed and not built. Tarn knows each feed's marks from before the restore, so it can tell
+a resent message from a new one. It could at least refuse a patch until an `ingest` is back at those marks. **The review counts S1605 as an open bug that gives a wrong answer.**
 
 ## False statements in the documents
 
 | Where | What is wrong | State |
 |---|---|---|
-| Changelog | Numbered parts can still go live without the last one, if the folder is marked | Open |
-| Changelog, backups | A backup of 0.5.0 or earlier is read whole before the cut, so streamed writes of that time are discarded | Open |
-| Changelog, upgrades | Jobs are changed before the command is upgraded, but the command of 0.5.0 rejects `--confirm=empty-patch` and `erase --only` | Open |
-| Changelog, upgrades | Format 6 comes by itself and refuses the push jobs of 0.5.0, which the steps upgrade only afterward | Open |
-| Changelog | `tarn feeds NAME --forget` takes one feed's name, and doesn't remove all unnamed ones | Open |
+| Changelog | Numbered parts can still go live without the last one, if the folder is marked | Corrected |
+| Changelog, backups | A backup of 0.5.0 or earlier is read whole before the cut, so streamed writes of that time are discarded | Corrected in the changelog, but not in the guide |
+| Changelog, upgrades | Jobs are changed before the command is upgraded, but the command of 0.5.0 rejects `--confirm=empty-patch` and `erase --only` | Corrected |
+| Changelog, upgrades | Format 6 comes by itself and refuses the push jobs of 0.5.0, which the steps upgrade only afterward | Corrected |
+| Changelog | `tarn feeds NAME --forget` takes one feed's name, and doesn't remove all unnamed ones | Corrected |
 
 ## What wasn't read
 
