@@ -8,18 +8,18 @@ nine [limits](limits.md) are sound. **It only read.** It built nothing and ran n
 | Test | How | State |
 |---|---|---|
 | `GroupUser` | Among faults, any refusal of a restore's start passes, where none did. Only the refusal after a late hold needs an excuse | Mended: it excuses only that refusal |
-| `GrowthTest.eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader` | The old test demanded more than the manual, which lets a scan throw `UNAVAILABLE`. But the new one lets all 40 first scans fail, though one rewrite replaces the base once. No wrong scan can pass | Open |
+| `GrowthTest.eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader` | The old test demanded more than the manual, which lets a scan throw `UNAVAILABLE`. But the new one lets all 40 first scans fail, though one rewrite replaces the base once. No wrong scan can pass | Open when the review ended. A mend was written and read, but not yet built |
 | `RollingUpgradeIT`, with kills | Nothing shows that the `ingest` of 0.5.0 saved anything during the upgrade, since the new one catches up before the sums are compared. The sums are still exact | Mended: it must save after the lost region is back |
 | `ErasureModelIT` | Pushes, patches and writes now confirm any check, where a refusal failed the test. Only the push of an export did so before. Its checks of rows and files are the same | Mended |
 | `SlowRestoreIT.itStopsIfItsDatasetJoinsAGroupOrIsMadeAnew` | It takes any `TarnException`, where the message had to name the dataset | Mended |
-| `AsOfIT`, for `OvertakenInputIT` | It lacks two cases whose harm is still possible: an old patch after an undated push from a machine with a slow clock, and one beside an undated push that is still being written. By its code, the rule covers both | Open |
-| `trials/bugs/S10-raised-cut.py` | It passes without reading a key if each second push is refused. The original demanded that push | Open |
+| `AsOfIT`, for `OvertakenInputIT` | It lacks two cases whose harm is still possible: an old patch after an undated push from a machine with a slow clock, and one beside an undated push that is still being written. By its code, the rule covers both | Open when the review ended. A mend was written and read, but not yet built |
+| `trials/bugs/S10-raised-cut.py` | It passes without reading a key if each second push is refused. The original demanded that push | Open when the review ended. A mend was written and read, but not yet built |
 
 ## Tests that are as strict
 
 - **`ChaosIT`, region and node.** It allows the same two outcomes, and a push as of the present time needs the same proof as `now` did. The checker gives a cut by time a wider window than it gave `now`. A cut can't be taken in that state, and its refusal says so.
 - **`UserGuards`.** The manual of 0.5.0 already said that a backup with more than plain rows makes its dataset count as streamed. The test demands the refusal then, and its absence otherwise. It also has a new guard.
-- **`OutagesIT` and `MonitoringIT`.** Only their set-ups changed: a run number, a file's time, and a first record in the stream.
+- **`OutagesIT` and `MonitoringIT`.** Only their set-ups changed: a run number, a file's time, and a first record in the stream. The file's time was read before it had landed.
 - **`RightsTableIT`.** The new calls have rows. `check_in` is now open to an administrator of everything, which is a change of the product, and the table states it exactly.
 - **`SecurityIT`.** It has new options and renamed messages. Its case of a large Redis command failed, and the gateway was changed instead of the test.
 - **`WriteRerunIT`.** The outage and its timing are the same. A pipe can no longer append, so a pipe of puts shows the order, and a file shows the rerun.
@@ -68,22 +68,24 @@ None of the eight promises is weaker than in 0.5.0, and no sentence that their p
 - A restore keeps the writes from its cut on, and no longer those from its start. The page of promises now says so.
 - A push no longer stops over tombstones that a feed has placed by their timestamps.
 
-## A tenth limit, which isn't sound
+## S1605 is no limit
 
 [S1605](bugs/S1605-resent-messages-land-on-later-writes.md) was declared a limit during this review. After a restore, a resent put replaces a newer saved write, and a resent addition counts again over a patch that has it. Release 0.5.0 does the same.
 
-Its test asserts that behaviour, and its sentence is true. But its entry shows no two runs with the same bytes, and only says that two cures were weighed and not built. Tarn knows each feed's marks from before the restore, so it can tell
-a resent message from a new one. It could at least refuse a patch until an `ingest` is back at those marks. **The review counts S1605 as an open bug that gives a wrong answer.**
+Its test asserted that behaviour, and its sentence was true. But its entry showed no two runs with the same bytes, and only said that two cures were weighed and not built. Tarn knows each feed's marks from before the restore, so it can tell
+a resent message from a new one. It could at least refuse a patch until an `ingest` is back at those marks. **The review counts S1605 as an open bug that gives a wrong answer.** It is now listed as one, and its test is an expected failure.
 
 ## False statements in the documents
 
 | Where | What is wrong | State |
 |---|---|---|
 | Changelog | Numbered parts can still go live without the last one, if the folder is marked | Corrected |
-| Changelog, backups | A backup of 0.5.0 or earlier is read whole before the cut, so streamed writes of that time are discarded | Corrected in the changelog, but not in the guide |
+| Changelog, backups | A backup of 0.5.0 or earlier is read whole before the cut, so streamed writes of that time are discarded | Corrected |
 | Changelog, upgrades | Jobs are changed before the command is upgraded, but the command of 0.5.0 rejects `--confirm=empty-patch` and `erase --only` | Corrected |
 | Changelog, upgrades | Format 6 comes by itself and refuses the push jobs of 0.5.0, which the steps upgrade only afterward | Corrected |
 | Changelog | `tarn feeds NAME --forget` takes one feed's name, and doesn't remove all unnamed ones | Corrected |
+
+When the review ended, an independent test still showed S1601 with a backup of 0.5.0, and its fix hadn't landed. Until it does, the README's "One open bug loses data" is one short.
 
 ## What wasn't read
 

@@ -67,7 +67,9 @@ class GrowthTest {
                     // The manual lets a scan fail if its base is replaced under it. The next one must be whole.
                     assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
                     assertThat(e).hasMessageEndingWith("is closed");
-                    assertThat(++failedScans).as("the scans that one rewrite has ended").isOne();
+                    assertThat(++failedScans)
+                            .as("the scans that one rewrite has ended")
+                            .isOne();
                     scanned = scan(quiet, application);
                 }
                 assertThat(scanned).containsExactlyInAnyOrderElementsOf(KEYS);

@@ -34,7 +34,13 @@ class RestoredPushTest {
         assertThatThrownBy(() -> tarn.patch("a", "old", 299)).hasMessageContaining("counts as of its start");
         tarn.patch("a", "new", 300);
 
-        tarn.serve("b", tarn.hold("b", "of the last release", 400, begin -> begin.clearAsOf().getExportedBuilder().setAsOfMs(100)));
+        tarn.serve(
+                "b",
+                tarn.hold(
+                        "b",
+                        "of the last release",
+                        400,
+                        begin -> begin.clearAsOf().getExportedBuilder().setAsOfMs(100)));
         assertThatThrownBy(() -> tarn.patch("b", "old", 399)).hasMessageContaining("counts as of its start");
     }
 

@@ -166,7 +166,8 @@ class OutagesIT {
                             .saved());
             Instant asOf = Instant.now().plusMillis(300);
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
-            assertThat(pushed.toFile().setLastModified(System.currentTimeMillis())).isTrue();
+            assertThat(pushed.toFile().setLastModified(System.currentTimeMillis()))
+                    .isTrue();
             cluster.tarn("push", "early-cut", pushed.toString(), "--as-of=" + asOf);
             assertThat(cluster.tarn("get", "early-cut", "1")
                             .at("/values/0/text")

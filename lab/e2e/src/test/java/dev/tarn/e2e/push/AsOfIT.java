@@ -1,8 +1,5 @@
 package dev.tarn.e2e.push;
 
-import dev.tarn.testing.CommandRunner;
-import dev.tarn.e2e.support.WrongClock;
-import dev.tarn.e2e.support.GatewayFixture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -10,9 +7,12 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
+import dev.tarn.e2e.support.GatewayFixture;
+import dev.tarn.e2e.support.WrongClock;
 import dev.tarn.proto.Dataset;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
