@@ -8,12 +8,12 @@ nine [limits](limits.md) are sound. **It only read.** It built nothing and ran n
 | Test | How | State |
 |---|---|---|
 | `GroupUser` | Among faults, any refusal of a restore's start passes, where none did. Only the refusal after a late hold needs an excuse | Mended: it excuses only that refusal |
-| `GrowthTest.eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader` | The old test demanded more than the manual, which lets a scan throw `UNAVAILABLE`. But the new one lets all 40 first scans fail, though one rewrite replaces the base once. No wrong scan can pass | Open when the review ended. A mend was written and read, but not yet built |
+| `GrowthTest.eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader` | The old test demanded more than the manual, which lets a scan throw `UNAVAILABLE`. But the new one lets all 40 first scans fail, though one rewrite replaces the base once. No wrong scan can pass | A mend was read, and landed after the review |
 | `RollingUpgradeIT`, with kills | Nothing shows that the `ingest` of 0.5.0 saved anything during the upgrade, since the new one catches up before the sums are compared. The sums are still exact | Mended: it must save after the lost region is back |
 | `ErasureModelIT` | Pushes, patches and writes now confirm any check, where a refusal failed the test. Only the push of an export did so before. Its checks of rows and files are the same | Mended |
 | `SlowRestoreIT.itStopsIfItsDatasetJoinsAGroupOrIsMadeAnew` | It takes any `TarnException`, where the message had to name the dataset | Mended |
-| `AsOfIT`, for `OvertakenInputIT` | It lacks two cases whose harm is still possible: an old patch after an undated push from a machine with a slow clock, and one beside an undated push that is still being written. By its code, the rule covers both | Open when the review ended. A mend was written and read, but not yet built |
-| `trials/bugs/S10-raised-cut.py` | It passes without reading a key if each second push is refused. The original demanded that push | Open when the review ended. A mend was written and read, but not yet built |
+| `AsOfIT`, for `OvertakenInputIT` | It lacks two cases whose harm is still possible: an old patch after an undated push from a machine with a slow clock, and one beside an undated push that is still being written. By its code, the rule covers both | A mend was read, and landed after the review |
+| `trials/bugs/S10-raised-cut.py` | It passes without reading a key if each second push is refused. The original demanded that push | A mend was read, and landed after the review |
 
 ## Tests that are as strict
 
@@ -85,7 +85,7 @@ a resent message from a new one. It could at least refuse a patch until an `inge
 | Changelog, upgrades | Format 6 comes by itself and refuses the push jobs of 0.5.0, which the steps upgrade only afterward | Corrected |
 | Changelog | `tarn feeds NAME --forget` takes one feed's name, and doesn't remove all unnamed ones | Corrected |
 
-When the review ended, an independent test still showed S1601 with a backup of 0.5.0, and its fix hadn't landed. Until it does, the README's "One open bug loses data" is one short.
+When the review ended, an independent test still showed S1601 with a backup of 0.5.0, and its fix landed only afterward.
 
 ## What wasn't read
 
