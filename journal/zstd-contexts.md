@@ -1,7 +1,5 @@
 # zstd's contexts are kept in a pool
 
-**The change is not in the product yet.** It waits as `trials/zstd-contexts.patch`, since no speed work lands while a known bug loses data (S1605).
-
 ## The problem
 
 `Coding` and `PackedValues` called zstd-jni's static helpers, each of which makes a native context and frees it again. A trial with one kept context showed that this took

@@ -95,7 +95,7 @@ public final class Coding {
         if (dictionary == null) {
             return PackedValues.escape(value);
         }
-        byte[] frame = Zstd.compress(value, compressing.get());
+        byte[] frame = ZstdContexts.packing(LEVEL, compressing.get(), context -> context.compress(value));
         return frame.length < value.length - value.length / 8 || mayBeCompressed(value)
                 ? frame
                 : PackedValues.escape(value);
@@ -129,8 +129,9 @@ public final class Coding {
         if (!isCompressed(stored)) {
             return PackedValues.unpack(stored);
         }
+        int bytes = decodedBytes(stored);
         try {
-            return Zstd.decompress(stored, decompressing.get(), decodedBytes(stored));
+            return ZstdContexts.unpacking(decompressing.get(), context -> context.decompress(stored, bytes));
         } catch (ZstdException e) {
             throw new TarnException(ErrorCode.CORRUPT, "A compressed value is malformed", e);
         }

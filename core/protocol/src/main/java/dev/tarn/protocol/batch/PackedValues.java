@@ -79,7 +79,11 @@ public final class PackedValues {
         System.arraycopy(stored, HEAD_AT, value, 0, HEAD_BYTES);
         int rest = value.length - HEAD_BYTES;
         try {
-            if (Zstd.decompressByteArray(value, HEAD_BYTES, rest, stored, FRAME_AT, stored.length - FRAME_AT) != rest) {
+            int unpacked = ZstdContexts.unpacking(
+                    null,
+                    context -> context.decompressByteArray(
+                            value, HEAD_BYTES, rest, stored, FRAME_AT, stored.length - FRAME_AT));
+            if (unpacked != rest) {
                 throw malformed();
             }
         } catch (ZstdException e) {
@@ -107,8 +111,11 @@ public final class PackedValues {
         LittleEndian.putLong(packed, 0, MARK);
         System.arraycopy(value, 0, packed, HEAD_AT, HEAD_BYTES);
         int size = FRAME_AT
-                + (int) Zstd.compressByteArray(
-                        packed, FRAME_AT, packed.length - FRAME_AT, value, HEAD_BYTES, rest, LEVEL);
+                + ZstdContexts.packing(
+                        LEVEL,
+                        null,
+                        context -> context.compressByteArray(
+                                packed, FRAME_AT, packed.length - FRAME_AT, value, HEAD_BYTES, rest));
         int padding = value.length / LARGEST_RATIO + 1 - size;
         if (padding > 0) {
             LittleEndian.putInt(packed, size, SKIPPABLE_FRAME);
