@@ -33,7 +33,7 @@ final class LoopQueue {
 
     // Of the present window.
     private long windowStartNanos = changedNanos;
-    private long workedNanos;
+    private long workedBeforeNanos;
     private long waitsNanos;
     private int flushes;
     private int gets;
@@ -61,13 +61,16 @@ final class LoopQueue {
         gets++;
     }
 
-    /** Where a connection should go whose gets have just been answered; null if it stays. */
+    /**
+     * Where a connection should go whose gets have just been read; null if it stays.
+     *
+     * @param workedNanos the time that all of the thread's turns have taken
+     */
     @Nullable
-    LoopQueue betterFor(Part connection, long nowNanos) {
+    LoopQueue betterFor(Part connection, long workedNanos, long nowNanos) {
         if (!answering) {
             return null;
         }
-        workedNanos += nowNanos - changedNanos;
         changedNanos = nowNanos;
         answering = false;
         if (++flushes < FEWEST_FLUSHES || nowNanos - windowStartNanos < WINDOW_NANOS) {
@@ -76,9 +79,9 @@ final class LoopQueue {
         double part = (double) connection.gets / gets;
         boolean mayLeave = waitsNanos / gets > LONG_WAIT_NANOS && part <= LARGEST_PART;
         double before = busy;
-        busy = (before + (double) workedNanos / (nowNanos - windowStartNanos)) / 2;
+        busy = (before + (double) (workedNanos - workedBeforeNanos) / (nowNanos - windowStartNanos)) / 2;
         windowStartNanos = nowNanos;
-        workedNanos = 0;
+        workedBeforeNanos = workedNanos;
         waitsNanos = 0;
         gets = 0;
         flushes = 0;

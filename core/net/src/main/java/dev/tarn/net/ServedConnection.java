@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.CallHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -35,6 +36,8 @@ final class ServedConnection extends Frames.Reader {
     /** What an unanswered call is taken to hold, beyond its own size. */
     private static final int CALL_OVERHEAD_BYTES = 512;
 
+    private static final int MOST_MS_TO_LEAVE = 20;
+
     private final String clusterId;
     private final CallHandler calls;
     private final GetService gets;
@@ -53,6 +56,7 @@ final class ServedConnection extends Frames.Reader {
     private boolean greeted;
     private boolean isOldProgram;
     private boolean reading;
+    private boolean leaving;
     private @Nullable Future<?> stallTimer;
 
     ServedConnection(
@@ -174,9 +178,22 @@ final class ServedConnection extends Frames.Reader {
     }
 
     private void leaveLongQueue(Channel channel) {
+        long nowNanos = System.nanoTime();
+        LoopQueue better = queue.betterFor(part, Turns.ofThisThread().workedNanos(nowNanos), nowNanos);
+        if (better != null && !leaving) {
+            leaveOnceAnswered(channel, better, MOST_MS_TO_LEAVE);
+        }
+    }
+
+    /** A busy connection always has gets in the thread's queue, so it isn't read until those are answered. */
+    private void leaveOnceAnswered(Channel channel, LoopQueue better, int msLeft) {
         long lastArrivalNanos = arrivalNanos;
-        LoopQueue better = queue.betterFor(part, System.nanoTime());
-        if (better != null && unanswered.get() == 0 && channel.isWritable()) {
+        leaving = unanswered.get() > 0 && Turns.ofThisThread().hasWork() && msLeft > 0;
+        channel.config().setAutoRead(!leaving && channel.isWritable());
+        if (leaving) {
+            var unused = channel.eventLoop()
+                    .schedule(() -> leaveOnceAnswered(channel, better, msLeft - 1), 1, TimeUnit.MILLISECONDS);
+        } else if (unanswered.get() == 0 && channel.isWritable()) {
             listeners.move(channel, () -> {
                 // A request that has slipped in may be with another thread, which will hand its reply to this one.
                 queue = arrivalNanos == lastArrivalNanos ? better : queue;
@@ -280,6 +297,11 @@ final class ServedConnection extends Frames.Reader {
         }
 
         @Override
+        public Turn turn() {
+            return Turns.ofThisThread();
+        }
+
+        @Override
         public void resume(Runnable task) {
             try {
                 context.executor().execute(() -> {
@@ -311,10 +333,20 @@ final class ServedConnection extends Frames.Reader {
 
         private ByteBuf reserve(int bodyBytes) {
             int bytes = Frames.HEADER_BYTES + bodyBytes;
-            isGathered = context.executor().inEventLoop() && reading;
+            isGathered = context.executor().inEventLoop() && (reading || gathersForQueue());
             return isGathered
                     ? gathered.reserve(context, bytes)
                     : context.alloc().directBuffer(bytes);
+        }
+
+        private boolean gathersForQueue() {
+            reading = !context.isRemoved()
+                    && Turns.ofThisThread().gathers(() -> {
+                        reading = false;
+                        gathered.flush(context);
+                        share.update();
+                    });
+            return reading;
         }
 
         private void send(ByteBuf frame) {

@@ -1,13 +1,19 @@
 package dev.tarn.net;
 
+import dev.tarn.protocol.get.Turn;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates one event loop's queue of gets. That queue is in the sockets, where it can't be seen. But the loop empties them
- * in each turn, so a get has waited for about as long as the last turn took, or as the present one has taken so far.
+ * Times one event loop's turns. In each it empties its sockets, and then works for a moment on the gets that it has queued. So a
+ * get has waited in its socket for about as long as the last turn took, or as the present one has taken so far.
  */
-public final class Turns {
+public final class Turns implements Turn {
     /** A turn with fewer gets is long because the process is starved or paused, which shedding doesn't help. */
     private static final int FEWEST_QUEUED = 16;
 
@@ -19,10 +25,15 @@ public final class Turns {
     };
 
     @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
-    private final Runnable end = () -> end(System.nanoTime());
+    private final Runnable end = this::workAndEnd;
 
+    private final Queue<Runnable> unsent = new ArrayDeque<>();
+    private @Nullable Runnable work;
+    private boolean working;
+    private boolean underWay;
     private int gets;
     private int lastGets;
+    private long backlogNanos;
     private long startNanos;
     private long nowNanos;
     private long lastTurnNanos;
@@ -34,7 +45,9 @@ public final class Turns {
 
     /** @param loop runs its tasks after each turn over the sockets */
     void onGet(Executor loop, long readNanos) {
-        if (gets++ == 0) {
+        gets++;
+        if (!underWay) {
+            underWay = true;
             // What passed between the turns was spent waiting for gets.
             lastTurnNanos = Math.max(0, lastTurnNanos - (readNanos - nowNanos));
             startNanos = readNanos;
@@ -43,13 +56,59 @@ public final class Turns {
         nowNanos = readNanos;
     }
 
+    /** Call it while a get is served, or from the last such task. */
+    @Override
+    public void afterSockets(Runnable task, long backlogNanos) {
+        work = task;
+        this.backlogNanos = backlogNanos;
+    }
+
+    /** Whether a connection is to hold its replies. If so, the task will be run to write them. */
+    boolean gathers(Runnable send) {
+        return working && unsent.add(send);
+    }
+
+    @Override
+    public void sendReplies() {
+        for (Runnable send; (send = unsent.poll()) != null; ) {
+            send.run();
+        }
+    }
+
+    private void workAndEnd() {
+        Runnable task = work;
+        work = null;
+        backlogNanos = 0;
+        try {
+            if (task != null) {
+                working = true;
+                task.run();
+            }
+        } finally {
+            working = false;
+            sendReplies();
+            end(System.nanoTime());
+            if (work != null) {
+                underWay = true;
+                // Netty would run a plain task at once, and runs one that is due only after it has polled the sockets.
+                var unused = ThreadExecutorMap.currentExecutor().schedule(end, 0, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
     void end(long endNanos) {
         lastTurnNanos = endNanos - startNanos;
         endedTurnsNanos += lastTurnNanos;
         lastGets = gets;
         gets = 0;
+        underWay = false;
         startNanos = endNanos;
         nowNanos = endNanos;
+    }
+
+    /** Whether gets are queued. */
+    boolean hasWork() {
+        return work != null;
     }
 
     /** When the latest get was read from its socket. */
@@ -57,9 +116,14 @@ public final class Turns {
         return nowNanos;
     }
 
-    /** About how long that get has waited for this thread. */
+    @Override
+    public long waitedNanos(long atNanos) {
+        return Math.max(lastTurnNanos, atNanos - startNanos);
+    }
+
+    /** About how long that get waits for this thread, in its socket and in the queue. */
     public long waitedNanos() {
-        return Math.max(lastTurnNanos, nowNanos - startNanos);
+        return waitedNanos(nowNanos) + backlogNanos;
     }
 
     /** The same, or 0 if other gets are not why it waited. */
@@ -70,5 +134,10 @@ public final class Turns {
     /** The time that all turns have taken. */
     public long workedNanos() {
         return endedTurnsNanos + nowNanos - startNanos;
+    }
+
+    /** The same in the middle of a turn. */
+    long workedNanos(long atNanos) {
+        return endedTurnsNanos + (underWay ? atNanos - startNanos : 0);
     }
 }

@@ -76,14 +76,15 @@ class ListenerLoopsTest {
         Stream.generate(() -> new LoopQueue(null, queues)).limit(3).forEach(queues::add);
         LoopQueue.Part heavy = new LoopQueue.Part();
         LoopQueue.Part light = new LoopQueue.Part();
-        long nowNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
+        long nowNanos = startNanos;
         queues.get(1).onGet(new LoopQueue.Part(), 0, nowNanos);
         for (LoopQueue.Part last : List.of(heavy, light)) {
             LoopQueue better = null;
             for (LoopQueue.Part part : List.of(heavy, heavy, light, last)) {
                 queues.get(0).onGet(part, 5_000_000, nowNanos);
                 nowNanos += 5_000_000;
-                better = queues.get(0).betterFor(part, nowNanos);
+                better = queues.get(0).betterFor(part, nowNanos - startNanos, nowNanos);
             }
             assertThat(better).isEqualTo(last.equals(light) ? queues.get(2) : null);
         }

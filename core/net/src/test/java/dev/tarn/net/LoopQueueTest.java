@@ -90,7 +90,7 @@ class LoopQueueTest {
             if (ready.isEmpty()) {
                 turns.end(nowNanos);
             }
-            LoopQueue better = queue.betterFor(caller.part, nowNanos);
+            LoopQueue better = queue.betterFor(caller.part, turns.workedNanos(nowNanos), nowNanos);
             if (better != null) {
                 callers.remove(caller);
                 threads.get(queues.indexOf(better)).callers.add(caller);

@@ -2,6 +2,7 @@ package dev.tarn.protocol.get;
 
 import dev.tarn.protocol.TarnException;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** A server's side of a batch-get, on encoded bytes so that values go from the store to the socket in one copy. */
 public interface GetService {
@@ -27,6 +28,11 @@ public interface GetService {
         /** Whether this is the network thread of its connection, which never waits for a reply. */
         default boolean isOnItsThread() {
             return false;
+        }
+
+        /** Of the thread that passed it to {@link #serve}. Null if that has no sockets, and so no queue. */
+        default @Nullable Turn turn() {
+            return null;
         }
 
         /** Runs a task that doesn't block on the thread where a reply costs least. */
