@@ -52,11 +52,6 @@ public final class DeleteFlag {
         }
     }
 
-    /** Deletes need no other columns than the key and the order. */
-    public boolean sawOnlyDeletes() {
-        return !sawRow;
-    }
-
     /** What {@link TaskWriter#put} takes for the row, be that a delete. */
     public byte[] value(Row row) {
         StreamRecord write = writes.of(row).get(0).write().record();

@@ -18,6 +18,7 @@ import dev.tarn.records.ColumnPaths;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -157,10 +158,19 @@ public final class PushColumns {
         inputSigns = signs;
     }
 
-    Manifest describe(Manifest manifest) {
+    void checkNulls(Collection<TaskResult> results) {
+        shares(results).requireLikeServed(before, lacked);
+    }
+
+    private NullShares shares(Collection<TaskResult> results) {
+        return new NullShares(planned, results.stream().map(TaskResult::cells).toList());
+    }
+
+    Manifest describe(Manifest manifest, Collection<TaskResult> results) {
         return manifest.toBuilder()
                 .mergeFrom(inputSigns)
                 .setSchemaId(planned.currentId())
+                .addAllFilledPercents(shares(results).percents())
                 .addAllLackedColumns(lacked.stream().limit(MAX_LISTED).toList())
                 .build();
     }

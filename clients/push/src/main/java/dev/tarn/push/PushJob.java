@@ -115,7 +115,8 @@ public final class PushJob {
                 null,
                 patch,
                 patch && dataset.getSpec().getKeyColumnsCount() > 0,
-                erased);
+                erased,
+                null);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
     }
@@ -239,7 +240,8 @@ public final class PushJob {
                         coding.dictionary().orElseThrow(),
                         false,
                         false,
-                        target.erased()));
+                        target.erased(),
+                        target.counted()));
     }
 
     /** Has the push leave out its input's erased keys, and take those erasures over if it comes to be served. Call it before any task. */
@@ -313,6 +315,22 @@ public final class PushJob {
         return checked;
     }
 
+    /** Has the tasks of a full push of records count their nulls. Call it before any task. */
+    void countCells(Dataset planned) {
+        if (!target.patch() && planned.getSchemasCount() > 0) {
+            target = target.counting(Dataset.newBuilder()
+                    .setId(planned.getId())
+                    .setSpec(planned.getSpec())
+                    .addAllSchemas(planned.getSchemasList())
+                    .addAllUnshownSchemas(planned.getUnshownSchemasList())
+                    .build());
+        }
+    }
+
+    Admin admin() {
+        return admin;
+    }
+
     /** Those that a backup has only in its deltas. The next push is compared with all keys. */
     public void countKeysWithoutRows(long keys) {
         keysWithoutRows = keys;
@@ -380,7 +398,7 @@ public final class PushJob {
         SealPush seal = confirmed
                 .addTo(SealPush.newBuilder())
                 .setPushId(target.pushId())
-                .setManifest(checked == null ? manifest : checked.describe(manifest))
+                .setManifest(checked == null ? manifest : checked.describe(manifest, results))
                 .setAddedKeys(keysWithoutRows)
                 .addAllInherits(inherits)
                 .putAllOmitsOf(knownErasures.get())

@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.batch.Coding;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dictionary set if the push is compressed
  * @param takesDeletes whether it is a patch of records. No opaque value could stand for a delete
  * @param erased the keys that the push leaves out
+ * @param counted the dataset whose schemas the rows have, if the tasks are to count their nulls
  */
 public record PushTarget(
         long datasetId,
@@ -22,10 +24,11 @@ public record PushTarget(
         @Nullable ByteString dictionary,
         boolean patch,
         boolean takesDeletes,
-        ErasedKeys erased)
+        ErasedKeys erased,
+        @Nullable Dataset counted)
         implements Serializable {
     public PushTarget(long datasetId, long pushId, KeyPlacement placement, @Nullable ByteString dictionary) {
-        this(datasetId, pushId, placement, dictionary, false, false, ErasedKeys.NONE);
+        this(datasetId, pushId, placement, dictionary, false, false, ErasedKeys.NONE, null);
     }
 
     public PushTarget(long datasetId, long pushId, int partitions) {
@@ -41,7 +44,11 @@ public record PushTarget(
     }
 
     PushTarget alsoOmitting(ErasedKeys more) {
-        return new PushTarget(datasetId, pushId, placement, dictionary, patch, takesDeletes, erased.and(more));
+        return new PushTarget(datasetId, pushId, placement, dictionary, patch, takesDeletes, erased.and(more), counted);
+    }
+
+    PushTarget counting(Dataset planned) {
+        return new PushTarget(datasetId, pushId, placement, dictionary, patch, takesDeletes, erased, planned);
     }
 
     Coding coding() {

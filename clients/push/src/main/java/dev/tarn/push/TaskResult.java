@@ -20,6 +20,7 @@ import java.util.List;
  * @param erasedRows how many it left out because their keys are erased
  * @param deletes how many keys of a patch it deleted
  * @param keySketch the bytes of a {@link KeySketch} of its rows
+ * @param cells how many of its rows fill each column
  */
 @SuppressWarnings("ArrayRecordComponent") // Any of Spark's serializers can carry an array.
 public record TaskResult(
@@ -30,6 +31,7 @@ public record TaskResult(
         long erasedRows,
         long deletes,
         byte[] keySketch,
+        CellCounter.Counts cells,
         List<Written> partitions)
         implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
@@ -38,7 +40,7 @@ public record TaskResult(
     @Internal
     public TaskResult withRowsChecksum(long checksum) {
         return new TaskResult(
-                attempt, compressed, checksum, formerChecksum, erasedRows, deletes, keySketch, partitions);
+                attempt, compressed, checksum, formerChecksum, erasedRows, deletes, keySketch, cells, partitions);
     }
 
     static KeySketch keys(Collection<TaskResult> results) {

@@ -60,6 +60,7 @@ public final class TaskWriter {
 
     private final LongAdder deletes = new LongAdder();
     private final KeySketch sketch = new KeySketch();
+    private final CellCounter cells;
 
     private final LongAdder erasedRows = new LongAdder();
     private final AtomicLongArray endOffsets;
@@ -93,6 +94,7 @@ public final class TaskWriter {
         this.coding = target.coding();
         this.target = target;
         this.compressed = target.dictionary() != null;
+        this.cells = new CellCounter(target.counted());
         this.sender = sender;
         this.attempt = attempt;
         this.blockBytes = bufferBytes / partitions / BLOCKS_PER_SHARE;
@@ -152,6 +154,7 @@ public final class TaskWriter {
         }
         if (!target.takesDeletes() || !PushedDeletes.isOne(value)) {
             sketch.add(key);
+            cells.add(key, value);
         } else {
             deletes.increment();
         }
@@ -277,6 +280,7 @@ public final class TaskWriter {
                 erasedRows.sum(),
                 deletes.sum(),
                 sketch.toBytes().toByteArray(),
+                cells.counts(),
                 List.copyOf(written));
     }
 }

@@ -109,7 +109,7 @@ class PushColumnsTest {
     private void pushJson(List<String> inNoRow, List<String> withinNulls) {
         PushColumns columns = new PushColumns(dataset, dataset, paths -> {});
         columns.checkJson(inNoRow, withinNulls, Confirmed.NONE);
-        serve(columns.describe(Manifest.getDefaultInstance()));
+        serve(columns.describe(Manifest.getDefaultInstance(), List.of()));
     }
 
     private void push(Schema input, boolean confirmed) {
@@ -118,7 +118,7 @@ class PushColumnsTest {
         PushColumns columns = new PushColumns(dataset, planned, paths -> {});
         columns.check(inputs, confirmed ? Confirmed.of(Check.MISSING_COLUMN, Check.STREAMED_COLUMN) : Confirmed.NONE);
         dataset = planned;
-        serve(columns.describe(Manifest.getDefaultInstance()));
+        serve(columns.describe(Manifest.getDefaultInstance(), List.of()));
     }
 
     private void serve(Manifest manifest) {

@@ -3,19 +3,15 @@ package dev.tarn.spark;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.TarnClient;
-import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
-import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
+import dev.tarn.push.PushChecks;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
-import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.TaskResult;
-import dev.tarn.records.DatasetCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,32 +82,19 @@ record PushWrite(WriteOptions options) implements V1Write {
             throw new TarnException(ErrorCode.INVALID, "No region named " + canary + " serves the dataset");
         }
         options.expectRows().ifPresent(push.job::expectRows);
-        boolean shownOnly = !sealOptions.confirmed().has(Check.REMOVED_COLUMN);
         Map<Schema, String> inputs = Map.of(columns, "The data frame");
         String deleteIf = options.deleteIf();
-        if (deleteIf != null) {
-            if (!States.push(push.job.dataset(), push.job.target().pushId())
-                    .orElseThrow()
-                    .getPatch()) {
-                throw new TarnException(ErrorCode.INVALID, "The option deleteIf goes with patch");
-            }
-            inputs = new DeleteFlag(push.job.dataset(), deleteIf, inputs).hideIn(inputs);
+        if (deleteIf != null && !push.job.target().patch()) {
+            throw new TarnException(ErrorCode.INVALID, "The option deleteIf goes with patch");
         }
-        SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
-        push.job.checkColumns(schemas, inputs, sealOptions);
-
-        if (shownOnly) {
-            schemas.requireShown();
-        }
-        List<TaskResult> results =
-                run(rows, new RowEncoder(schemas.dataset(), shownOnly, deleteIf, rows.schema()), push);
+        PushChecks checks = new PushChecks(push.job, inputs, inputs, deleteIf, sealOptions);
+        List<TaskResult> results = run(
+                rows, new RowEncoder(checks.planned(), checks.hidesRemovedColumns(), deleteIf, rows.schema()), push);
         try {
-            push.job.checkKeyCount(results, sealOptions);
-            schemas.register(push.client.admin(), push.job);
-            PushResult done = await(push.job.commit(results, sealOptions));
+            PushResult done = await(checks.commit(results));
             push.succeed(canary == null ? done : tryIn(canary, push, done));
         } catch (DuplicateKeyException e) {
-            Object key = DatasetCodec.of(schemas.dataset()).keys().toJson(e.key());
+            Object key = checks.codec().keys().toJson(e.key());
             throw new TarnException(ErrorCode.INVALID, "The data frame has the key " + key + " more than once", e);
         }
     }

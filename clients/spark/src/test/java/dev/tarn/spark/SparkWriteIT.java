@@ -466,6 +466,16 @@ class SparkWriteIT {
     }
 
     @Test
+    void refusesAColumnThatHasTurnedNull() {
+        create("joined");
+        writer(spark.range(300).selectExpr("id", "id as n"), "joined").save();
+        Dataset<Row> broken = spark.range(300).selectExpr("id", "if(id < 30, id, null) as n");
+        assertThatThrownBy(writer(broken, "joined")::save)
+                .hasMessageContainingAll("'n' 90% (served: 0%)", "confirm=null-share@1");
+        writer(broken, "joined").option("confirm", "null-share@1").save();
+    }
+
+    @Test
     void refusesAnotherCountOfRowsAndTheLossOfAStreamedColumn() throws IOException {
         create("guarded");
         Dataset<Row> night = spark.range(2).selectExpr("id", "1L as n");

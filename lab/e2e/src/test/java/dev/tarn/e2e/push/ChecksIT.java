@@ -67,6 +67,21 @@ class ChecksIT {
         assertThat(Exports.rows(cluster, name)).hasSize(10);
     }
 
+    @Test
+    void aColumnThatHasTurnedNullIsRefusedUntilThatIsConfirmedOnce() throws IOException {
+        String name = create("nulls");
+        String rows = IntStream.range(0, 500).mapToObj(id -> id + ",1,7\n").collect(joining("", "id,n,score\n", ""));
+        String broken = file("broken.csv", rows.replace(",7\n", ",\n"));
+        cluster.tarn("push", name, file("sound.csv", rows));
+        assertRefused(cluster.run("push", name, broken), "'score' 100% (served: 0%)");
+        cluster.tarn("push", name, broken, "--confirm=null-share@1", "--id=bad");
+        cluster.tarn("rollback", name);
+        assertRefused(cluster.run("push", name, broken), "--confirm=null-share@3");
+        assertThat(cluster.run("push", name, broken, "--id=bad").stderr()).contains("rolled back after run bad");
+        cluster.tarn("push", name, broken, "--confirm=null-share@3");
+        cluster.tarn("push", name, broken);
+    }
+
     private static void assertRefused(CommandResult result, String words) {
         assertThat(result.exitCode()).as("%s", result).isOne();
         assertThat(result.stderr()).contains(words);

@@ -254,7 +254,9 @@ class PatchesAndGroupsIT {
         }
         cluster.tarn("group", "create", "towers", "left", "right");
         assertThat(cluster.run("rollback", "left").stderr()).contains("tarn rollback towers");
-        assertThat(cluster.run("push", "left", model("m0")).stderr()).contains("--hold");
+        assertThat(cluster.run("push", "left", model("m0"), "--label=m0").stdout())
+                .contains("is held", "tarn activate towers");
+        cluster.tarn("abort", "left");
 
         AtomicBoolean reading = new AtomicBoolean(true);
         CompletableFuture<Multiset<String>> seen = CompletableFuture.supplyAsync(() -> readModels(reading));

@@ -166,7 +166,7 @@ public abstract class DefinitionsCommand extends AdminCommand {
             List<String> members = group.getMembersList();
             if (restored.containsAll(members)) {
                 await(admin.group(group.getName()).create(members));
-                note("Restored the group " + group.getName() + ". Push its members with --hold, and then activate it.");
+                note("Restored the group " + group.getName() + ". Push its members, and then activate it.");
             } else if (!Collections.disjoint(restored, members)) {
                 note("The group " + group.getName() + " is not restored, since it needs all of " + members + ".");
             }

@@ -33,6 +33,7 @@ import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.FilledColumns;
 import dev.tarn.push.Inheritance;
+import dev.tarn.push.PushChecks;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -60,7 +61,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
-import org.apache.avro.Schema;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -230,11 +230,9 @@ public final class FilePush {
 
     private PushResult push(Input input, InputFiles files, Inheritance erasures, PushJob.Option... options)
             throws IOException {
-        SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input, input.schemas()));
-        Map<Schema, String> declared = withoutFlag(input, input.declaredColumns());
-        // Rows that delete need no column, and only reading them tells whether there are others.
-        PushColumns columns = job.checkColumns(schemas, deleteIf == null ? declared : Map.of(), options);
-        DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+        PushChecks checks = new PushChecks(job, input.schemas(), input.declaredColumns(), deleteIf, options);
+        PushColumns columns = checks.columns();
+        DatasetCodec codec = checks.codec();
         FilledColumns unserved = unservedIn(files, codec);
         Confirmed confirmed = job.confirmed(options);
         Manifest served = InputEnds.served(job.dataset(), job.target().patch());
@@ -244,49 +242,27 @@ public final class FilePush {
                 : job.target().patch() ? confirmed.and(Check.FEWER_PARTS) : confirmed;
         columns.noteInput(
                 files.exported().isPresent() ? served : files.ends().requireLike(served, job.servedAtStart(), ofEnds));
-        if (!confirmed.has(Check.REMOVED_COLUMN)) {
-            schemas.requireShown();
-            codec = codec.newestOnly();
-        }
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
-        DatasetCodec encoding = codec;
-        DeleteFlag flag =
-                deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, input.declaredColumns());
-        Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(encoding)) : flag::value;
+        DeleteFlag flag = checks.deleteFlag();
+        Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(codec)) : flag::value;
         List<TaskResult> results = write(input, files.bytes(), codec, row -> {
             if (!erasures.suspects().isEmpty()) {
-                erasures.requireUnsuspected(row.key(encoding));
+                erasures.requireUnsuspected(row.key(codec));
             }
             return value.apply(row);
         });
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
-        if (flag != null && !confirmed.has(Check.DELETE_FLAG)) {
-            flag.requireSeen();
-        }
-        Confirmed mayLack = flag != null && flag.sawOnlyDeletes()
-                ? confirmed.and(Check.MISSING_COLUMN, Check.STREAMED_COLUMN)
-                : confirmed;
-        if (flag != null) {
-            columns.check(declared, mayLack);
-        }
-        columns.checkJson(input.notInJson(), input.withinJsonNulls(), mayLack);
-        job.checkKeyCount(results, options);
-        schemas.register(admin, job);
+        checks.noteJson(input.notInJson(), input.withinJsonNulls());
+        CompletableFuture<PushResult> done = checks.commit(results);
         sealing = true;
         try {
-            return awaitDone(job.commit(results, options));
+            return awaitDone(done);
         } catch (DuplicateKeyException e) {
             throw explain(e, input, codec);
         }
-    }
-
-    private Map<Schema, String> withoutFlag(Input input, Map<Schema, String> inputs) {
-        return deleteIf == null
-                ? inputs
-                : new DeleteFlag(job.dataset(), deleteIf, input.declaredColumns()).hideIn(inputs);
     }
 
     private PushResult restore(BackupRows rows, InputFiles files, Inheritance erasures, PushJob.Option... options) {

@@ -14,9 +14,11 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
@@ -95,7 +97,9 @@ public final class PushCommand extends Subcommand {
             description = "Name the version, as after its model. Streamed writes with another label don't count in it.")
     String label = "";
 
-    @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
+    @Option(
+            names = "--hold",
+            description = "Load it, but don't serve it until `tarn activate`. A group's member is always held.")
     boolean hold;
 
     @Option(
@@ -145,11 +149,11 @@ public final class PushCommand extends Subcommand {
             if (trialRegion != null && !patch) {
                 Groups.requireAlone(
                         dataset,
-                        "Push it with --hold, and then run `tarn activate GROUP --canary " + trialRegion + "`");
+                        "Push it without --canary, and then run `tarn activate GROUP --canary " + trialRegion + "`");
             }
             PushResult result = early != null ? push(client, early, given) : pushOnce(client, given);
             if (trialRegion == null || !result.held()) {
-                report(result, dataset.getGroup());
+                report(result, dataset);
             } else {
                 long version =
                         await(client.admin().tryPush(name, result.pushId(), trialRegion, RunningPushCommand.TIMEOUT));
@@ -266,9 +270,28 @@ public final class PushCommand extends Subcommand {
                 .put("held", result.held());
     }
 
-    private void report(PushResult result, String group) {
+    /** Whether a repeated run's rows have been taken out of service by a rollback. */
+    private boolean wasRolledBack(PushResult result, Dataset dataset) {
+        Version served = States.currentVersion(dataset);
+        return isRepeat
+                && !result.held()
+                && dataset.getVersionsList().stream()
+                        .anyMatch(version -> version.getRollback() && version.getNumber() > result.version())
+                && !served.getPatchesList().contains(result.pushId())
+                && States.pushBeneath(dataset, served.getPushId())
+                        .filter(push -> push.getId() == result.pushId())
+                        .isEmpty();
+    }
+
+    private void report(PushResult result, Dataset dataset) {
+        String group = dataset.getGroup();
+
         String id = DatasetRows.pushId(result.pushId());
         String keys = Output.count(result.keys(), patch ? "patched key" : "key");
+        if (wasRolledBack(result, dataset)) {
+            note("The dataset was rolled back after run " + runId
+                    + ", and this repeat loaded nothing. To push corrected rows, give another --id.");
+        }
         print(
                 document(result),
                 result.held()
