@@ -82,6 +82,11 @@ final class Buffers {
             callBytes.addAndGet(bytes);
         }
 
+        /** False if an update can wait until the connection takes memory again. */
+        boolean holdsAny() {
+            return countedBytes != 0 || requestBytes() != 0;
+        }
+
         void update() {
             if (countedBytes != 0 || dueBytes() != 0) {
                 Buffers.this.update(this);

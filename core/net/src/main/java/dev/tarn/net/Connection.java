@@ -7,7 +7,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection {
     private static final int CONNECT_TIMEOUT_MS = 1500;
-    private static final int SWEEP_PERIOD_MS = 25;
     /** After a cut, TCP's own retries can take minutes to notice that it has healed. A new connection doesn't. */
     private static final int SILENCE_LIMIT_MS = 3000;
 
@@ -41,7 +38,10 @@ final class Connection {
     static final int KEEP_ALIVE_MS = 12_000;
 
     private static final int MAX_UNSENT_BYTES = 32 << 20;
-    private static final long NOT_WAITING = Long.MAX_VALUE;
+    /** A buffer grows for a larger one. */
+    private static final int USUAL_REQUEST_BYTES = 16 << 10;
+
+    private static final long NOT_WAITING = Sweeps.NEVER;
 
     private final String address;
     private final String clusterId;
@@ -54,14 +54,17 @@ final class Connection {
     private final IntObjectMap<Request<?>> awaited = new IntObjectHashMap<>();
     private final Receipts receipts = new Receipts();
     private @Nullable ChannelFuture connecting;
+    /** Null until requests can be written, which with TLS is after the handshake. */
+    private @Nullable Replies link;
+
     private Outage outage = new Outage();
+    private Sweeps sweeps;
     /** When it was lost, until the next request has dealt with that. */
     private long closedMs = NOT_WAITING;
 
     private int lastId;
     private int lastIdAtSweep;
-    private @Nullable Future<?> sweep;
-    private long sweepAtMs = NOT_WAITING;
+    private boolean inNextSweep;
     /** No awaited request is due earlier. */
     private long firstDeadlineMs = NOT_WAITING;
 
@@ -75,11 +78,13 @@ final class Connection {
         this.tls = tls;
         this.hostNames = hostNames;
         this.loop = loop;
+        sweeps = new Sweeps(loop);
     }
 
     /** Before its first use, and only with others of the same event loop. */
-    Connection sharing(Outage shared) {
-        outage = shared;
+    Connection sharing(Outage sharedOutage, Sweeps sharedSweeps) {
+        outage = sharedOutage;
+        sweeps = sharedSweeps;
         return this;
     }
 
@@ -108,14 +113,15 @@ final class Connection {
             failUnsent(unavailable("the connection was closed"));
             return;
         }
-        ChannelFuture attempt = connecting == null ? connect() : connecting;
-        if (attempt.isSuccess()) {
-            writeOutbox(attempt.channel());
+        if (link != null) {
+            writeOutbox(link);
+        } else if (connecting == null) {
+            connect();
         }
         scheduleSweep();
     }
 
-    private ChannelFuture connect() {
+    private void connect() {
         long closedBeforeMs = closedMs;
         closedMs = NOT_WAITING;
         HostAndPort target = HostAndPort.fromString(address);
@@ -124,7 +130,6 @@ final class Connection {
                 .channel(Sockets.clientChannel())
                 .resolver(hostNames)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -134,30 +139,36 @@ final class Connection {
                 .connect(target.getHost(), target.getPort());
         connecting = attempt;
         attempt.addListener(done -> {
-            if (done.isSuccess()) {
+            Channel channel = attempt.channel();
+            if (done.isSuccess() && channel.isActive()) {
                 // Only now, since a TLS engine costs more than a connection that is refused.
-                attempt.channel().pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies()));
-            }
-            if (done.isSuccess() && attempt.channel().isActive()) {
-                ByteBuf hello = attempt.channel().alloc().buffer();
-                Frames.writeHello(hello, clusterId);
-                Frames.writeReceipt(hello, Frames.FIRST_RECEIPT);
-                attempt.channel().writeAndFlush(hello);
-                writeOutbox(attempt.channel());
-                keepAlive(attempt.channel());
+                Replies opening = new Replies(channel, tls == null ? null : tls.callTo(target, channel));
+                channel.pipeline().addLast(opening);
+                opening.start();
             } else {
                 if (closedBeforeMs != NOT_WAITING) {
                     outage.onRefused(closedBeforeMs);
                 }
-                TarnException failure = unavailable(
-                        done.isSuccess()
-                                ? "the connection was closed"
-                                : String.valueOf(done.cause().getMessage()));
-                failUnsent(failure);
-                drop(attempt.channel(), failure);
+                drop(
+                        channel,
+                        unavailable(
+                                done.isSuccess()
+                                        ? "the connection was closed"
+                                        : String.valueOf(done.cause().getMessage())));
             }
         });
-        return attempt;
+    }
+
+    private void greet(Replies opened) {
+        link = opened;
+        ByteBuf hello = opened.reserve(null, Frames.MAX_HELLO_BYTES);
+        Frames.writeHello(hello, clusterId);
+        Frames.writeReceipt(hello, Frames.FIRST_RECEIPT);
+        opened.commit(hello);
+        writeOutbox(opened);
+        opened.flushGathered();
+        scheduleSweep();
+        keepAlive(opened.channel);
     }
 
     /** So a connection is silent for less than two periods. */
@@ -177,73 +188,92 @@ final class Connection {
                 TimeUnit.MILLISECONDS);
     }
 
-    private void writeOutbox(Channel channel) {
+    private void writeOutbox(Replies to) {
         if (outbox.isEmpty()) {
             return;
         }
         // A channel that has just closed also counts as full.
-        if (!channel.isActive()) {
+        if (!to.isActive()) {
             failUnsent(unavailable("the connection was closed"));
             return;
         }
-        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+        if (to.isBacklogged() && to.channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             failUnsent(new TarnException(ErrorCode.OVERLOADED, address + " is not taking requests fast enough"));
             return;
         }
-        ByteBuf out = channel.alloc().directBuffer(2048);
-        receipts.writeIfDue(out);
-        for (Request<?> request = outbox.poll(); request != null; request = outbox.poll()) {
-            append(request, out);
+        writeReceiptIfDue(to);
+        // A write that fails drops the link, and the rest then wait for the next.
+        for (Request<?> request; isCurrent(to) && (request = outbox.poll()) != null; ) {
+            append(request, to);
         }
-        channel.writeAndFlush(out, channel.voidPromise());
+        to.flushGathered();
     }
 
-    private void append(Request<?> request, ByteBuf out) {
-        int start = out.writerIndex();
-        lastId = lastId % Integer.MAX_VALUE + 1;
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isCurrent(Replies candidate) {
+        return candidate == link;
+    }
+
+    private void writeReceiptIfDue(Replies to) {
+        if (receipts.isDue()) {
+            ByteBuf out = to.reserve(null, Frames.HEADER_BYTES);
+            receipts.writeIfDue(out);
+            to.commit(out);
+        }
+    }
+
+    private void append(Request<?> request, Replies to) {
+        int id = lastId % Integer.MAX_VALUE + 1;
+        lastId = id;
+        firstDeadlineMs = awaited.isEmpty() ? request.deadlineMs : Math.min(firstDeadlineMs, request.deadlineMs);
+        // First, since making room may write, and so drop the link with all that it awaits.
+        awaited.put(id, request);
+        ByteBuf out = to.reserve(null, USUAL_REQUEST_BYTES);
         try {
-            request.write(out, lastId);
-            firstDeadlineMs = awaited.isEmpty() ? request.deadlineMs : Math.min(firstDeadlineMs, request.deadlineMs);
-            awaited.put(lastId, request);
+            request.write(out, id);
         } catch (RuntimeException e) {
-            out.writerIndex(start);
+            out.release();
+            awaited.remove(id);
             request.completeExceptionally(e);
-        }
-    }
-
-    /** One timer for all of a connection's deadlines costs far less than one for each. */
-    private void scheduleSweep() {
-        long dueMs = !outbox.isEmpty() || receipts.isDue()
-                ? Long.MIN_VALUE
-                : awaited.isEmpty() ? NOT_WAITING : firstDeadlineMs;
-        if (dueMs >= sweepAtMs) {
             return;
         }
-        long nowMs = ThreadLoop.clockMs();
-        long atMs = Math.max(dueMs, nowMs + SWEEP_PERIOD_MS);
-        if (atMs < sweepAtMs) {
-            if (sweep != null) {
-                sweep.cancel(false);
+        to.commit(out);
+    }
+
+    private long sweepDueMs() {
+        return !outbox.isEmpty() || receipts.isDue()
+                ? Long.MIN_VALUE
+                : awaited.isEmpty() ? NOT_WAITING : firstDeadlineMs;
+    }
+
+    private void scheduleSweep() {
+        long dueMs = sweepDueMs();
+        if (dueMs != NOT_WAITING) {
+            if (!inNextSweep) {
+                inNextSweep = true;
+                sweeps.add(this);
             }
-            sweepAtMs = atMs;
-            sweep = loop.schedule(this::sweep, atMs - nowMs, TimeUnit.MILLISECONDS);
+            sweeps.needBy(dueMs);
         }
     }
 
-    /** A connection that makes a call a second would otherwise wake its thread for each deadline that it has met. */
-    private void spareSweep() {
-        if (sweep != null && awaited.isEmpty() && outbox.isEmpty() && !receipts.isDue()) {
-            sweep.cancel(false);
-            sweep = null;
-            sweepAtMs = NOT_WAITING;
+    /** Fails the requests whose time is up, and returns a receipt that no request has taken along. */
+    void sweep(long nowMs) {
+        inNextSweep = false;
+        if (sweepDueMs() <= nowMs) {
+            expire(nowMs);
+            if (lastId == lastIdAtSweep && link != null && link.isActive()) {
+                Replies idle = link;
+                writeReceiptIfDue(idle);
+                idle.flushGathered();
+            }
+            lastIdAtSweep = lastId;
         }
+        scheduleSweep();
     }
 
-    private void sweep() {
-        sweep = null;
-        sweepAtMs = NOT_WAITING;
+    private void expire(long nowMs) {
         firstDeadlineMs = NOT_WAITING;
-        long nowMs = ThreadLoop.clockMs();
         List<Request<?>> expired = new ArrayList<>();
         Predicate<Request<?>> expire = request -> request.deadlineMs <= nowMs && expired.add(request);
         outbox.removeIf(expire);
@@ -264,33 +294,31 @@ final class Connection {
                 drop(connecting.channel(), failure);
             }
         }
-        returnReceiptIfIdle();
-        scheduleSweep();
-    }
-
-    private void returnReceiptIfIdle() {
-        if (receipts.isDue() && lastId == lastIdAtSweep && connecting != null && connecting.isSuccess()) {
-            ByteBuf out = connecting.channel().alloc().directBuffer(Frames.HEADER_BYTES);
-            receipts.writeIfDue(out);
-            connecting.channel().writeAndFlush(out);
-        }
-        lastIdAtSweep = lastId;
     }
 
     private void drop(Channel channel, TarnException failure) {
         if (connecting != null && connecting.channel().equals(channel)) {
             closedMs = connecting.isSuccess() ? ThreadLoop.clockMs() : NOT_WAITING;
-            connecting = null;
-            receipts.forget();
-            silentSinceMs = NOT_WAITING;
+            boolean wasOpen = link != null;
+            forgetLink();
             List<Request<?>> lost = List.copyOf(awaited.values());
             awaited.clear();
             lost.forEach(request -> request.completeExceptionally(failure));
+            if (!wasOpen) {
+                failUnsent(failure);
+            }
             if (!outbox.isEmpty()) {
                 wake();
             }
         }
         channel.close();
+    }
+
+    private void forgetLink() {
+        connecting = null;
+        link = null;
+        receipts.forget();
+        silentSinceMs = NOT_WAITING;
     }
 
     private void failUnsent(TarnException failure) {
@@ -306,7 +334,16 @@ final class Connection {
         return TarnException.remote(ErrorCode.UNAVAILABLE, "Can't reach " + address + ": " + cause);
     }
 
-    private final class Replies extends Frames.Reader {
+    private final class Replies extends FrameReader {
+        Replies(Channel channel, @Nullable TlsRecords records) {
+            super(channel, records);
+        }
+
+        @Override
+        void onOpen() {
+            greet(this);
+        }
+
         @Override
         boolean trustsLengths() {
             return true;
@@ -320,10 +357,10 @@ final class Connection {
         }
 
         @Override
-        void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
+        void onFrame(byte type, int id, ByteBuf body) {
             if (type == Frames.RECEIPT) {
                 // One from a connection that was dropped would free what its successor still has on loan.
-                if (connecting != null && connecting.channel().equals(context.channel())) {
+                if (isCurrent(this)) {
                     receipts.read(id);
                     scheduleSweep();
                 }
@@ -331,36 +368,40 @@ final class Connection {
             }
             if (id == 0) {
                 drop(
-                        context.channel(),
+                        channel,
                         Frames.toException(Frames.parse(Reply.parser(), body).getFailure()));
                 return;
             }
             Request<?> request = awaited.remove(id);
             if (request != null) {
                 request.onReply(type, body);
-                if (type == Frames.CALL) {
-                    spareSweep();
+                // A connection that makes a call a second would otherwise wake its thread for each deadline it has met.
+                if (type == Frames.CALL && inNextSweep && sweepDueMs() == NOT_WAITING) {
+                    sweeps.spare();
                 }
             }
         }
 
         @Override
-        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        void onReadEnd() {
             silentSinceMs = NOT_WAITING;
-            super.channelReadComplete(context);
+            if (isWorn() && isCurrent(this) && awaited.isEmpty()) {
+                forgetLink();
+                channel.close();
+                wake();
+            }
         }
 
         @Override
-        public void channelInactive(ChannelHandlerContext context) throws Exception {
-            super.channelInactive(context);
-            drop(context.channel(), unavailable("the connection was closed"));
+        public void channelInactive(ChannelHandlerContext context) {
+            drop(channel, unavailable("the connection was closed"));
         }
 
         @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        void onFailure(Throwable cause) {
             // The root, since BoringSSL wraps why it refused a certificate in a message that says nothing.
             drop(
-                    context.channel(),
+                    channel,
                     unavailable(String.valueOf(Throwables.getRootCause(cause).getMessage())));
         }
     }

@@ -16,13 +16,9 @@ import dev.tarn.protocol.rules.ControlFold;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The framing of Tarn's protocol: {@code length:4 type:1 id:4 body}, where the length is the body's. A reply carries
@@ -46,8 +42,6 @@ final class Frames {
 
     /** Offers to return receipts, under an id that is no request's. */
     static final int FIRST_RECEIPT = -1;
-
-    private static final int LARGE_BODY_BYTES = 64 << 10;
 
     private Frames() {}
 
@@ -123,7 +117,7 @@ final class Frames {
     }
 
     /** A call's body in an array of its own, which the parsed message may keep. */
-    private static final class Assembled extends UnpooledHeapByteBuf {
+    static final class Assembled extends UnpooledHeapByteBuf {
         final int id;
         final int length;
 
@@ -132,62 +126,6 @@ final class Frames {
             clear();
             this.id = id;
             this.length = length;
-        }
-    }
-
-    /** Hands each whole frame to a subclass in place, without a trip through the pipeline. */
-    abstract static class Reader extends ByteToMessageDecoder {
-        private @Nullable Assembled assembling;
-
-        /** The body is valid only during the call. */
-        abstract void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body);
-
-        int maxBodyBytes() {
-            return MAX_BODY_BYTES;
-        }
-
-        /** Whether a large call's stated length may claim memory before its bytes arrive, which spares three copies. */
-        boolean trustsLengths() {
-            return false;
-        }
-
-        /** Where a large call's body is put together. */
-        byte[] arrayFor(int id, int length) {
-            return new byte[length];
-        }
-
-        @Override
-        protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-            while (assemble(context, in) && in.readableBytes() >= HEADER_BYTES) {
-                int start = in.readerIndex();
-                int length = in.getInt(start);
-                Limits.check("A frame's size in bytes", Integer.toUnsignedLong(length), maxBodyBytes());
-                if (length >= LARGE_BODY_BYTES && in.getByte(start + 4) == CALL && trustsLengths()) {
-                    int id = in.getInt(start + 5);
-                    assembling = new Assembled(id, length, arrayFor(id, length));
-                    in.skipBytes(HEADER_BYTES);
-                    continue;
-                }
-                if (in.readableBytes() - HEADER_BYTES < length) {
-                    return;
-                }
-                in.skipBytes(HEADER_BYTES);
-                onFrame(context, in.getByte(start + 4), in.getInt(start + 5), in.readSlice(length));
-            }
-        }
-
-        /** False while a large body lacks bytes. */
-        private boolean assemble(ChannelHandlerContext context, ByteBuf in) {
-            Assembled body = assembling;
-            if (body != null) {
-                body.writeBytes(in, Math.min(in.readableBytes(), body.length - body.writerIndex()));
-                if (body.writerIndex() < body.length) {
-                    return false;
-                }
-                assembling = null;
-                onFrame(context, CALL, body.id, body);
-            }
-            return true;
         }
     }
 }

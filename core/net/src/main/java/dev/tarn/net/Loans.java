@@ -1,12 +1,9 @@
 package dev.tarn.net;
 
 import dev.tarn.net.Lender.Loan;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -30,33 +27,56 @@ final class Loans {
     private static final long BUSY_NANOS = 2_000_000;
 
     private final Lender lender;
+    private final Link link;
+    private final FileDescriptor socket;
     private final Queue<Loan> open = new ArrayDeque<>();
     private int lastReturned = Frames.FIRST_RECEIPT;
     private boolean offered;
     private boolean quiet;
 
     /** Replies in a loan's memory, until they outgrow it. */
-    static final class Lendable extends UnpooledDirectByteBuf {
+    final class Lendable extends UnpooledDirectByteBuf {
         private final Loan loan;
         private final int loanBytes;
 
-        private Lendable(ByteBufAllocator allocator, Loan loan, ByteBuffer memory) {
-            super(allocator, memory, Integer.MAX_VALUE);
+        private Lendable(Loan loan, ByteBuffer memory) {
+            super(ByteBufAllocator.DEFAULT, memory, Integer.MAX_VALUE);
             this.loan = loan;
             loanBytes = memory.capacity();
             clear();
         }
+
+        /** Lends what the socket takes at once, sends a copy of the rest, and releases the buffer. */
+        void send() {
+            boolean lends = capacity() == loanBytes && isWritable(Frames.HEADER_BYTES) && link.isClear();
+            if (lends) {
+                open.add(loan);
+                Frames.writeReceipt(this, lastReturned + open.size());
+                skipBytes(loan.send(socket, writerIndex()));
+            }
+            link.send(this);
+            if (!lends) {
+                loan.end();
+            }
+            release();
+        }
     }
 
-    Loans(Lender lender) {
+    private Loans(Lender lender, Link link, FileDescriptor socket) {
         this.lender = lender;
+        this.link = link;
+        this.socket = socket;
+    }
+
+    /** Null if the link's bytes can't go to its socket as they are, as with TLS. */
+    static @Nullable Loans on(Link link, Lender lender) {
+        FileDescriptor socket = link.plainSocket();
+        return socket == null ? null : new Loans(lender, link, socket);
     }
 
     /** The caller has read all that was sent up to this receipt. Its first one tells that it returns them. */
-    void returned(ChannelHandlerContext context, int receipt) {
-        // With TLS another handler comes first, and has to see the bytes.
-        offered = context.channel() instanceof EpollSocketChannel
-                && context.equals(context.pipeline().firstContext());
+    void returned(int receipt) {
+        offered = true;
         while (!open.isEmpty() && receipt - lastReturned > 0) {
             open.remove().end();
             lastReturned++;
@@ -68,40 +88,15 @@ final class Loans {
         quiet = pauseNanos > BUSY_NANOS && (quiet || (pauseNanos > QUIET_NANOS && !open.isEmpty()));
     }
 
-    /** A buffer that must be passed to {@link #send}; null if the replies are to be copied. */
+    boolean wouldLend(int bytes) {
+        return bytes >= MIN_BYTES && offered && !quiet && open.size() < MAX_OPEN;
+    }
+
+    /** A buffer that must be sent; null if the replies are to be copied. */
     @Nullable
-    Lendable allocate(ChannelHandlerContext context, int bytes) {
-        Loan loan = offered && !quiet && bytes >= MIN_BYTES && open.size() < MAX_OPEN
-                ? lender.lend(bytes + Frames.HEADER_BYTES)
-                : null;
-        return loan == null ? null : new Lendable(context.alloc(), loan, loan.memory());
-    }
-
-    /** Lends what the socket takes at once, writes a copy of the rest to the channel, and releases the buffer. */
-    void send(ChannelHandlerContext context, Lendable replies) {
-        boolean lends =
-                replies.capacity() == replies.loanBytes && replies.isWritable(Frames.HEADER_BYTES) && drain(context);
-        if (lends) {
-            open.add(replies.loan);
-            Frames.writeReceipt(replies, lastReturned + open.size());
-            replies.skipBytes(replies.loan.send(((EpollSocketChannel) context.channel()).fd(), replies.writerIndex()));
-        }
-        if (replies.isReadable()) {
-            ByteBuf rest = context.alloc().directBuffer(replies.readableBytes());
-            context.write(rest.writeBytes(replies), context.voidPromise());
-        }
-        if (!lends) {
-            replies.loan.end();
-        }
-        replies.release();
-    }
-
-    /** False if the channel still has bytes that must go first. */
-    private static boolean drain(ChannelHandlerContext context) {
-        Channel channel = context.channel();
-        context.flush();
-        return channel.isActive()
-                && channel.bytesBeforeUnwritable() > channel.config().getWriteBufferHighWaterMark();
+    Lendable allocate(int bytes) {
+        Loan loan = wouldLend(bytes) ? lender.lend(bytes + Frames.HEADER_BYTES) : null;
+        return loan == null ? null : new Lendable(loan, loan.memory());
     }
 
     void close() {

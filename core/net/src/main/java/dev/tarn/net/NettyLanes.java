@@ -97,7 +97,7 @@ public final class NettyLanes implements AutoCloseable {
                         lane,
                         transport
                                 .newConnection(detour.apply(address), lane.loop)
-                                .sharing(lane.outage)))
+                                .sharing(lane.outage, lane.sweeps)))
                 .toList();
     }
 
@@ -127,12 +127,14 @@ public final class NettyLanes implements AutoCloseable {
         private final LendableEventLoop loop;
         private final ArrayPool pool;
         private final Outage outage = new Outage();
+        private final Sweeps sweeps;
         private final BiFunction<GetReply, @Nullable Throwable, Integer> onEnd;
 
         NettyLane(int index, LendableEventLoop loop, int pooledBytes) {
             pool = new ArrayPool(pooledBytes);
             this.index = index;
             this.loop = loop;
+            sweeps = new Sweeps(loop);
             onEnd = (reply, failure) -> {
                 loop.noteWork();
                 return loop.awaited.decrementAndGet();

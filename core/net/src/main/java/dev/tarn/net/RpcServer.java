@@ -37,9 +37,8 @@ public final class RpcServer implements AutoCloseable {
             this(calls, gets, datasetNames, Lender.NONE);
         }
 
-        private Services behind(Tls tls, Channel channel) {
-            RequestAuthorizer authorizer = new RequestAuthorizer(
-                    tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);
+        private Services behind(Tls tls, TlsRecords records, CallRules rules) {
+            RequestAuthorizer authorizer = new RequestAuthorizer(tls.keyring(), records.engine(), rules, calls, gets);
             return new Services(authorizer, authorizer, datasetNames);
         }
     }
@@ -120,6 +119,7 @@ public final class RpcServer implements AutoCloseable {
             @Nullable EventLoop answering,
             Consumer<ChannelConfig> adjust) {
         Tls tls = Tls.of(cluster);
+        CallRules rules = new CallRules(services.datasetNames());
         boolean answersGets = !services.gets().equals(NO_GETS);
         ListenerLoops eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
         CallLoops callLoops =
@@ -131,10 +131,15 @@ public final class RpcServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         adjust.accept(channel.config());
-                        Services allowed = tls == null ? services : services.behind(tls, channel);
+                        TlsRecords records = null;
+                        Services allowed = services;
+                        if (tls != null) {
+                            records = tls.acceptCertified(channel);
+                            allowed = services.behind(tls, records, rules);
+                        }
                         channel.pipeline()
                                 .addLast(new ServedConnection(
-                                        cluster.id(), allowed, channel, capacity, eventLoops, callLoops));
+                                        cluster.id(), allowed, channel, records, capacity, eventLoops, callLoops));
                     }
                 })
                 .bind(listen, port)

@@ -10,21 +10,19 @@ import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.CallHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The answering side of one connection. Replies to requests that arrived together leave in one write. */
-final class ServedConnection extends Frames.Reader {
+final class ServedConnection extends FrameReader {
     private static final Logger LOG = LoggerFactory.getLogger(ServedConnection.class);
     /** How long a peer may take to say hello, or leave its replies unread. */
     private static final int STALL_LIMIT_S = 30;
@@ -38,6 +36,9 @@ final class ServedConnection extends Frames.Reader {
 
     private static final int MOST_MS_TO_LEAVE = 20;
 
+    private static final AtomicIntegerFieldUpdater<ServedConnection> UNANSWERED =
+            AtomicIntegerFieldUpdater.newUpdater(ServedConnection.class, "unanswered");
+
     private final String clusterId;
     private final CallHandler calls;
     private final GetService gets;
@@ -47,9 +48,8 @@ final class ServedConnection extends Frames.Reader {
     private final CallLoops.Move move;
     private final ListenerLoops listeners;
     private final LoopQueue.Part part = new LoopQueue.Part();
-    private final AtomicInteger unanswered = new AtomicInteger();
-    private final Loans loans;
-    private final GatheredReplies gathered;
+    private final @Nullable Loans loans;
+    private volatile int unanswered;
     private volatile long lastUsedNanos = System.nanoTime();
     private LoopQueue queue;
     private long arrivalNanos;
@@ -57,33 +57,41 @@ final class ServedConnection extends Frames.Reader {
     private boolean isOldProgram;
     private boolean reading;
     private boolean leaving;
+    // These three spare a get the look at objects that have left the processor's cache.
+    private boolean placed;
+    private boolean onReadThread = true;
+    private boolean mayHoldMemory;
+
     private @Nullable Future<?> stallTimer;
 
     ServedConnection(
             String clusterId,
             RpcServer.Services services,
             Channel channel,
+            @Nullable TlsRecords tls,
             Capacity capacity,
             ListenerLoops listeners,
             @Nullable CallLoops callLoops) {
+        super(channel, tls);
         this.listeners = listeners;
         queue = listeners.queueOf(channel);
         move = new CallLoops.Move(callLoops);
         this.clusterId = clusterId;
         calls = services.calls();
         gets = services.gets();
-        loans = new Loans(services.lender());
-        gathered = new GatheredReplies(loans);
+        loans = Loans.on(this, services.lender());
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
         admitted = capacity.connections().admit(channel, () -> lastUsedNanos);
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    void onBytes(ByteBuf bytes) {
         arrivalNanos = System.nanoTime();
-        loans.heardAfter(arrivalNanos - lastUsedNanos);
-        super.channelRead(context, bytes);
+        if (loans != null) {
+            loans.heardAfter(arrivalNanos - lastUsedNanos);
+        }
+        super.onBytes(bytes);
     }
 
     @Override
@@ -92,32 +100,36 @@ final class ServedConnection extends Frames.Reader {
     }
 
     @Override
-    void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
+    void onFrame(byte type, int id, ByteBuf body) {
         if (!greeted) {
             Frames.checkHello(type, body, clusterId);
             greeted = true;
             isOldProgram = OldPrograms.isOne(id);
-            setStalled(context, false);
+            setStalled(false);
             return;
         }
         if (type == Frames.RECEIPT && !body.isReadable()) {
-            loans.returned(context, id);
+            if (loans != null) {
+                loans.returned(id);
+            }
             return;
         }
 
         reading = true;
-        Exchange exchange = new Exchange(context, id);
+        Exchange exchange = new Exchange(id);
         try {
-            checkUnsent(context, MAX_UNSENT_BYTES);
+            checkUnsent(MAX_UNSENT_BYTES);
             if (isOldProgram && !(type == Frames.CALL && learnsOfItsRefusal(Frames.parse(Call.parser(), body)))) {
                 throw OldPrograms.refusal();
             }
             switch (type) {
                 case Frames.GET -> {
-                    move.onGet();
+                    if (!placed) {
+                        move.onGet();
+                    }
                     Turns turns = Turns.ofThisThread();
-                    turns.onGet(context.executor(), arrivalNanos);
-                    if (isOnReadThread(context)) {
+                    turns.onGet(scratch().loop, arrivalNanos);
+                    if (onReadThread) {
                         queue.onGet(part, turns.waitedNanos(), arrivalNanos);
                     }
                     gets.serve(body, exchange);
@@ -135,8 +147,8 @@ final class ServedConnection extends Frames.Reader {
         return call.hasSyncState() || call.hasCheckIn();
     }
 
-    private static void checkUnsent(ChannelHandlerContext context, int maxBytes) {
-        if (context.channel().bytesBeforeWritable() > maxBytes) {
+    private void checkUnsent(int maxBytes) {
+        if ((!isOnLoop() || isBacklogged()) && channel.bytesBeforeWritable() > maxBytes) {
             throw new TarnException(ErrorCode.OVERLOADED, "Too many replies are waiting to be read");
         }
     }
@@ -147,6 +159,7 @@ final class ServedConnection extends Frames.Reader {
         move.onCall(call);
         CompletableFuture<Reply> answer = calls.handle(call);
         share.addCallBytes(bytes);
+        mayHoldMemory = true;
         answer.whenComplete((reply, failure) -> {
             share.addCallBytes(-bytes);
             exchange.answer(reply, failure);
@@ -157,43 +170,48 @@ final class ServedConnection extends Frames.Reader {
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        // The decoder's own version would go on reading from a peer that doesn't read its replies.
-        discardSomeReadBytes();
+    void onReadEnd() {
         gets.flush();
         reading = false;
-        gathered.flush(context);
-        share.setPartialBytes(actualReadableBytes());
+        flushGathered();
+        if (mayHoldMemory || heldBytes() > 0) {
+            share.setPartialBytes(heldBytes());
+            mayHoldMemory = share.holdsAny();
+        }
         if (greeted) {
             lastUsedNanos = arrivalNanos;
         }
-        if (move.done.isDone() && isOnReadThread(context)) {
-            leaveLongQueue(context.channel());
+        placed = placed || move.done.isDone();
+        if (!placed) {
+            move.startIfDue(channel);
+        } else if (onReadThread) {
+            leaveLongQueue();
         }
-        move.startIfDue(context.channel());
     }
 
-    private boolean isOnReadThread(ChannelHandlerContext context) {
-        return queue.loop.equals(context.executor());
+    @Override
+    void onBacklog() {
+        mayHoldMemory = true;
+        share.update();
     }
 
-    private void leaveLongQueue(Channel channel) {
+    private void leaveLongQueue() {
         long nowNanos = System.nanoTime();
         LoopQueue better = queue.betterFor(part, Turns.ofThisThread().workedNanos(nowNanos), nowNanos);
         if (better != null && !leaving) {
-            leaveOnceAnswered(channel, better, MOST_MS_TO_LEAVE);
+            leaveOnceAnswered(better, MOST_MS_TO_LEAVE);
         }
     }
 
     /** A busy connection always has gets in the thread's queue, so it isn't read until those are answered. */
-    private void leaveOnceAnswered(Channel channel, LoopQueue better, int msLeft) {
+    private void leaveOnceAnswered(LoopQueue better, int msLeft) {
         long lastArrivalNanos = arrivalNanos;
-        leaving = unanswered.get() > 0 && Turns.ofThisThread().hasWork() && msLeft > 0;
+        leaving = unanswered > 0 && Turns.ofThisThread().hasWork() && msLeft > 0;
         channel.config().setAutoRead(!leaving && channel.isWritable());
         if (leaving) {
-            var unused = channel.eventLoop()
-                    .schedule(() -> leaveOnceAnswered(channel, better, msLeft - 1), 1, TimeUnit.MILLISECONDS);
-        } else if (unanswered.get() == 0 && channel.isWritable()) {
+            var unused =
+                    channel.eventLoop().schedule(() -> leaveOnceAnswered(better, msLeft - 1), 1, TimeUnit.MILLISECONDS);
+        } else if (unanswered == 0 && channel.isWritable()) {
             listeners.move(channel, () -> {
                 // A request that has slipped in may be with another thread, which will hand its reply to this one.
                 queue = arrivalNanos == lastArrivalNanos ? better : queue;
@@ -205,73 +223,83 @@ final class ServedConnection extends Frames.Reader {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         if (admitted) {
-            setStalled(context, true);
+            setStalled(true);
+            start();
         } else {
             // Without a word, which would cost a TLS handshake. The caller goes on to another node.
-            context.close();
+            channel.close();
         }
     }
 
     @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+        super.channelRegistered(context);
+        onReadThread = queue.loop.equals(channel.eventLoop());
+    }
+
+    @Override
     public void channelUnregistered(ChannelHandlerContext context) {
-        ListenerLoops.left(context.channel());
+        super.channelUnregistered(context);
+        ListenerLoops.left(channel);
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         boolean writable = context.channel().isWritable();
         context.channel().config().setAutoRead(writable);
-        setStalled(context, !writable);
+        setStalled(!writable);
     }
 
     @Override
-    protected void handlerRemoved0(ChannelHandlerContext context) {
-        setStalled(context, false);
+    public void handlerRemoved(ChannelHandlerContext context) {
+        setStalled(false);
         gets.flush();
-        gathered.flush(context);
-        loans.close();
+        if (loans != null) {
+            loans.close();
+        }
+        super.handlerRemoved(context);
     }
 
-    private void setStalled(ChannelHandlerContext context, boolean stalled) {
+    private void setStalled(boolean stalled) {
         if (stallTimer != null) {
             stallTimer.cancel(false);
         }
         stallTimer =
-                stalled ? context.executor().schedule(() -> context.close(), STALL_LIMIT_S, TimeUnit.SECONDS) : null;
+                stalled ? channel.eventLoop().schedule(() -> channel.close(), STALL_LIMIT_S, TimeUnit.SECONDS) : null;
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof DecoderException && cause.getCause() instanceof TarnException refusal) {
-            internalBuffer().skipBytes(actualReadableBytes());
-            ByteBuf out = context.alloc().directBuffer();
+    void onFailure(Throwable cause) {
+        if (cause instanceof TarnException refusal) {
+            gets.flush();
+            flushGathered();
+            ByteBuf out = channel.alloc().directBuffer();
             Frames.writeCall(out, 0, Frames.toReply(refusal));
-            context.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
+            handOver(out);
+            closeOnceSent();
             return;
         }
-        if (!(cause instanceof IOException)) {
-            LOG.warn("Closing the connection from {}", context.channel().remoteAddress(), cause);
+        if (!Tls.noteIfOfTls(channel, cause) && !(cause instanceof IOException)) {
+            LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
         }
-        context.close();
+        channel.close();
     }
 
     private final class Exchange implements GetService.Exchange {
-        private final ChannelHandlerContext context;
         private final int id;
         private boolean isGathered;
         private boolean answered;
         private int start;
 
-        Exchange(ChannelHandlerContext context, int id) {
-            this.context = context;
+        Exchange(int id) {
             this.id = id;
-            unanswered.incrementAndGet();
+            UNANSWERED.incrementAndGet(ServedConnection.this);
         }
 
         @Override
         public ByteBuf allocate(int bytes) {
             // Reads that were set aside may all have arrived before the first reply was made.
-            checkUnsent(context, MAX_UNSENT_BYTES_ONCE_ADMITTED);
+            checkUnsent(MAX_UNSENT_BYTES_ONCE_ADMITTED);
             ByteBuf out = reserve(bytes);
             start = Frames.begin(out, Frames.GET, id);
             return out;
@@ -293,7 +321,7 @@ final class ServedConnection extends Frames.Reader {
 
         @Override
         public boolean isOnItsThread() {
-            return context.executor().inEventLoop();
+            return isOnLoop();
         }
 
         @Override
@@ -304,11 +332,15 @@ final class ServedConnection extends Frames.Reader {
         @Override
         public void resume(Runnable task) {
             try {
-                context.executor().execute(() -> {
-                    reading = !context.isRemoved();
-                    task.run();
-                    reading = false;
-                    gathered.flush(context);
+                channel.eventLoop().execute(() -> {
+                    if (isOnLoop()) {
+                        reading = true;
+                        task.run();
+                        reading = false;
+                        flushGathered();
+                    } else {
+                        task.run();
+                    }
                 });
             } catch (RejectedExecutionException closing) {
                 task.run();
@@ -333,34 +365,32 @@ final class ServedConnection extends Frames.Reader {
 
         private ByteBuf reserve(int bodyBytes) {
             int bytes = Frames.HEADER_BYTES + bodyBytes;
-            isGathered = context.executor().inEventLoop() && (reading || gathersForQueue());
+            isGathered = isOnLoop() && (reading || gathersForQueue());
             return isGathered
-                    ? gathered.reserve(context, bytes)
-                    : context.alloc().directBuffer(bytes);
+                    ? ServedConnection.this.reserve(loans, bytes)
+                    : channel.alloc().directBuffer(bytes);
         }
 
         private boolean gathersForQueue() {
-            reading = !context.isRemoved()
-                    && Turns.ofThisThread().gathers(() -> {
-                        reading = false;
-                        gathered.flush(context);
-                        share.update();
-                    });
+            reading = Turns.ofThisThread().gathers(() -> {
+                reading = false;
+                flushGathered();
+            });
             return reading;
         }
 
         private void send(ByteBuf frame) {
             if (isGathered) {
-                gathered.commit(context, frame);
+                commit(frame);
             } else {
                 move.done.thenRun(() -> {
-                    context.writeAndFlush(frame, context.voidPromise());
+                    channel.writeAndFlush(frame, channel.voidPromise());
                     share.update();
                 });
             }
             if (!answered) {
                 answered = true;
-                unanswered.decrementAndGet();
+                UNANSWERED.decrementAndGet(ServedConnection.this);
             }
         }
     }

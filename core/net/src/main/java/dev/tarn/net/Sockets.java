@@ -43,7 +43,8 @@ public final class Sockets {
     }
 
     static IoHandlerFactory ioHandlers() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory netty = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return loop -> new LoopSockets(loop, netty.newHandler(loop));
     }
 
     public static Class<? extends SocketChannel> clientChannel() {

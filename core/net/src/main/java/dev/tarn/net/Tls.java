@@ -10,9 +10,7 @@ import dev.tarn.protocol.config.SecurityConfig;
 import dev.tarn.security.Keyring;
 import dev.tarn.security.Keys;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -39,9 +37,11 @@ public final class Tls {
             contexts(keys -> serving(keys).protocols(Keys.PROTOCOL, "TLSv1.2"));
 
     private final Keyring keyring;
+    private final long bytesPerKey;
 
-    private Tls(Keyring keyring) {
+    private Tls(Keyring keyring, long bytesPerKey) {
         this.keyring = keyring;
+        this.bytesPerKey = bytesPerKey;
     }
 
     /** Null for a plain cluster. */
@@ -52,34 +52,55 @@ public final class Tls {
         }
         Keyring keyring = Keyring.of(security);
         keyring.requireCluster(cluster.id());
-        return new Tls(keyring);
+        return new Tls(keyring, TlsRecords.BYTES_PER_KEY);
+    }
+
+    Tls wearingOutAfter(long bytes) {
+        return new Tls(keyring, bytes);
     }
 
     public Keyring keyring() {
         return keyring;
     }
 
-    /** For callers that log in by password. */
+    /** For a gateway's callers, which log in by password. */
     public void acceptAnyone(Channel channel) {
-        accept(channel, ONE_WAY);
-    }
-
-    /** Returns the engine that will know the caller. */
-    SSLEngine acceptCertified(Channel channel) {
-        return watch(channel, accept(channel, MUTUAL));
-    }
-
-    /** The handler behind TLS to a node that must prove to be this host. */
-    ChannelHandler callTo(HostAndPort node, ChannelHandler next) {
-        return new ChannelInitializer<>() {
+        SSLEngine engine = ONE_WAY.getUnchecked(keyring.keys()).newEngine(channel.alloc());
+        channel.pipeline().addFirst(new SslHandler(engine) {
             @Override
-            protected void initChannel(Channel channel) {
-                SslHandler handler = CALLING.getUnchecked(keyring.keys())
-                        .newHandler(channel.alloc(), node.getHost(), node.getPort());
-                channel.pipeline().addLast(handler, next);
-                watch(channel, handler.engine());
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) throws Exception {
+                if (noteIfOfTls(channel, cause)) {
+                    context.close();
+                } else {
+                    super.exceptionCaught(context, cause);
+                }
             }
-        };
+        });
+    }
+
+    /** Anyone who reaches a port can make TLS fail, so such failures must not fill the log. False for other failures. */
+    static boolean noteIfOfTls(Channel channel, Throwable failure) {
+        if (Throwables.getCausalChain(failure).stream().noneMatch(SSLException.class::isInstance)) {
+            return false;
+        }
+        // Only the kind of failure: its message may quote a password that was sent in the clear.
+        LOG.debug(
+                "TLS with {} failed: {}",
+                channel.remoteAddress(),
+                Throwables.getRootCause(failure).getClass().getSimpleName());
+        return true;
+    }
+
+    /** For a caller that must show a certificate. */
+    TlsRecords acceptCertified(Channel channel) {
+        return watch(channel, MUTUAL.getUnchecked(keyring.keys()).newEngine(channel.alloc()));
+    }
+
+    /** For a node that must prove to be this host. */
+    TlsRecords callTo(HostAndPort node, Channel channel) {
+        return watch(
+                channel,
+                CALLING.getUnchecked(keyring.keys()).newEngine(channel.alloc(), node.getHost(), node.getPort()));
     }
 
     /** Loads the library now, rather than on a network thread while the first call's time runs out. */
@@ -87,31 +108,10 @@ public final class Tls {
         CALLING.getUnchecked(keyring.keys());
     }
 
-    private SSLEngine accept(Channel channel, LoadingCache<Keys, SslContext> contexts) {
-        SSLEngine engine = contexts.getUnchecked(keyring.keys()).newEngine(channel.alloc());
-        channel.pipeline().addFirst(new SslHandler(engine) {
-            // Anyone who reaches the port can cause these, so they must not fill the log.
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) throws Exception {
-                if (Throwables.getCausalChain(cause).stream().anyMatch(SSLException.class::isInstance)) {
-                    // Only the kind of failure: its message may quote a password that was sent in the clear.
-                    LOG.debug(
-                            "TLS with {} failed: {}",
-                            channel.remoteAddress(),
-                            Throwables.getRootCause(cause).getClass().getSimpleName());
-                    context.close();
-                } else {
-                    super.exceptionCaught(context, cause);
-                }
-            }
-        });
-        return engine;
-    }
-
-    private SSLEngine watch(Channel channel, SSLEngine engine) {
+    private TlsRecords watch(Channel channel, SSLEngine engine) {
         keyring.watch(engine, unused -> Sockets.close(channel));
         channel.closeFuture().addListener(closed -> keyring.forget(engine));
-        return engine;
+        return new TlsRecords(engine, bytesPerKey);
     }
 
     private static SslContextBuilder serving(Keys keys) {
