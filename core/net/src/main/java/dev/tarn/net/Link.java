@@ -86,12 +86,12 @@ abstract class Link extends ChannelDuplexHandler {
     @Override
     public void handlerAdded(ChannelHandlerContext added) {
         context = added;
-        scratch = LoopSockets.seat(this, channel);
+        LoopSockets.seat(this, channel);
     }
 
-    @Override
-    public void channelRegistered(ChannelHandlerContext unused) {
-        scratch = LoopSockets.seat(this, channel);
+    /** On the thread of the loop that the channel has joined. */
+    void onSeated(Scratch ofLoop) {
+        scratch = ofLoop;
     }
 
     @Override

@@ -30,11 +30,10 @@ final class LoopSockets implements IoHandler {
         scratch = new Scratch(loop);
     }
 
-    /** For a link whose channel is registered with this thread's loop. Returns that loop's buffers. */
-    static Scratch seat(Link link, Channel channel) {
-        Seat seat = Objects.requireNonNull(channel.attr(SEAT).get(), "The loop is not from Sockets");
-        seat.link = link;
-        return seat.scratch;
+    /** For a link whose channel is registered with this thread's loop. It follows the channel to other loops. */
+    static void seat(Link link, Channel channel) {
+        Objects.requireNonNull(channel.attr(SEAT).get(), "The loop is not from Sockets")
+                .giveTo(link);
     }
 
     @Override
@@ -43,7 +42,10 @@ final class LoopSockets implements IoHandler {
             return netty.register(handle);
         }
         Seat seat = handle instanceof EpollIoHandle epoll ? new EpollSeat(scratch, epoll) : new Seat(scratch);
-        channel.voidPromise().channel().attr(SEAT).set(seat);
+        Seat left = channel.voidPromise().channel().attr(SEAT).getAndSet(seat);
+        if (left != null && left.link != null) {
+            seat.giveTo(left.link);
+        }
         return netty.register(seat instanceof EpollSeat own ? own : handle);
     }
 
@@ -87,6 +89,11 @@ final class LoopSockets implements IoHandler {
 
         Seat(Scratch scratch) {
             this.scratch = scratch;
+        }
+
+        final void giveTo(Link taker) {
+            link = taker;
+            taker.onSeated(scratch);
         }
     }
 

@@ -59,7 +59,7 @@ final class ServedConnection extends FrameReader {
     private boolean leaving;
     // These three spare a get the look at objects that have left the processor's cache.
     private boolean placed;
-    private boolean onReadThread = true;
+    private boolean onReadThread;
     private boolean mayHoldMemory;
 
     private @Nullable Future<?> stallTimer;
@@ -232,8 +232,8 @@ final class ServedConnection extends FrameReader {
     }
 
     @Override
-    public void channelRegistered(ChannelHandlerContext context) {
-        super.channelRegistered(context);
+    void onSeated(Scratch ofLoop) {
+        super.onSeated(ofLoop);
         onReadThread = queue.loop.equals(channel.eventLoop());
     }
 

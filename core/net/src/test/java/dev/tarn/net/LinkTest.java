@@ -205,7 +205,7 @@ class LinkTest {
         trust.init(authorities);
         SSLContext nameless = SSLContext.getInstance("TLSv1.3");
         nameless.init(null, trust.getTrustManagers(), null);
-        Socket plain = open.register(new Socket(HOST, port));
+        Socket plain = open.register(new Socket(InetAddress.getLoopbackAddress(), port));
         plain.setSoTimeout(TIMEOUT_MS);
         for (Socket socket : List.of(connect(nameless, port), plain)) {
             Throwable refusal = catchThrowable(() -> {
@@ -256,7 +256,7 @@ class LinkTest {
         var unused = transport(cluster).get(HOST + ":" + server.port(), GetRequest.PROBE, TIMEOUT_MS);
         await().atMost(Duration.ofMillis(TIMEOUT_MS)).until(() -> kept.get() != null);
 
-        Socket other = open.register(new Socket(HOST, server.port()));
+        Socket other = open.register(new Socket(InetAddress.getLoopbackAddress(), server.port()));
         other.setSoTimeout(TIMEOUT_MS);
         other.getOutputStream().write(hello());
         other.getOutputStream().write(new byte[] {0, 0, 0, 0, Frames.GET, 0, 0, 0, 5});
@@ -283,6 +283,7 @@ class LinkTest {
         assertThat(child.waitFor()).as(output).isZero();
     }
 
+    @SuppressWarnings("JUnitMethodInvoked")
     public static void main(String[] arguments) throws Exception {
         assertThat(Epoll.isAvailable() || OpenSsl.isAvailable()).isFalse();
         LinkTest test = new LinkTest();

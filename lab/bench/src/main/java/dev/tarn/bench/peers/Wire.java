@@ -31,9 +31,9 @@ public final class Wire implements AutoCloseable {
               ip link set wire up
               mount -t sysfs sysfs /sys
               echo $1 >/sys/class/net/wire/queues/rx-0/rps_cpus'
-            unshare --mount sh -ec "$end" 10.77.0.1 $1
-            nsenter -t $0 -n unshare --mount sh -ec "$end" 10.77.0.2 $2
-            nsenter -t $0 -n ip route add 127.0.0.1/32 via 10.77.0.1
+            unshare --mount sh -ec "$end" 192.0.2.1 $1
+            nsenter -t $0 -n unshare --mount sh -ec "$end" 192.0.2.2 $2
+            nsenter -t $0 -n ip route add 127.0.0.1/32 via 192.0.2.1
             """;
 
     /** Holds the readers' namespace, and ends with this process. */
