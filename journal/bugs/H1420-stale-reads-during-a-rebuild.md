@@ -1,12 +1,21 @@
-# H1420: reads lagged by over 10 s while a drained region was rebuilt (open)
+# H1420: reads lagged by over 10 s while replicas moved on full cores
 
 **Found by** [the last check](../last-check-0.5.0.md), which a model made.
 
-**How it showed.** In `run regions --seed 55104 --minutes 7 --rest 5`, 231 values lacked writes that had been saved over 10 s before. That lasted for 25 s, and breaks promises 7 and 10.
-The lag reached about 16 s, and every answer reported it truly. The run had 8 cores, which were 87 to 100% busy, and other clusters ran on the machine's other cores.
+**How it showed.** A region was drained and rebuilt, and one server of another was drained. The three servers that took on its replicas lagged by up to 27 s. Every answer reported its lag truly.
 
-**Cause.** It is not known. The same seed didn't show this in the check of 0.4.0, so it may come from a fix. No run on more cores was made, so a shortage of CPU is not shown to be the cause.
+    lab/check/run regions --seed 55104 --minutes 1.9 --rest 5 --faults drain --no-wipe --rate .7     # on five cores
 
-**Fix.** None was tried, since it was found after the last fixes.
+**Cause.** Each lagging replica logged where its time went, beside each thread's CPU time. The log was sound: its proofs were about 1 s old. But storing a chunk of a few KB took 1 to 2.5 s, because the two live
+threads got under two fifths of a server's quarter of a core. A leader's lag holds two such steps, and a follower's two more. Four things made that worse.
 
-**Test.** `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt` makes that run, and is expected to fail. CI skips it, and it has not been run in that form.
+1. Threads for copies and upkeep took up to a quarter of the server's CPU, mostly for deltas and checks of new replicas. Budgets count bytes, and those jobs have few.
+2. A server whose own leaders were slow took the log for stalled. Its followers then stayed with leaders that were 8 s behind.
+3. A follower counted its own time for storing a chunk against its leader, and left a fresh one.
+4. A serving replica that copied from a peer did so on spare threads. That can't show without ranked threads, and was found by reading.
+
+**Fix.** Lag alone doesn't say whose fault it is, so a replica now notes when it has records in reach that it hasn't stored (`Backlog`). One that lags and has had some for most of the last seconds is *held up*. That one fact
+cuts the budgets, rests the spare threads, keeps the replica with its source, and no longer counts as a stall of the log. A follower judges its leader by the leader's own figure. A serving replica uses only live threads.
+[The entry on rebuilds](../rebuilds.md#the-live-stream-first) has the runs.
+
+**Tests.** `LiveFirstTest`, and `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt`, which CI skips. That longer run has not been repeated.

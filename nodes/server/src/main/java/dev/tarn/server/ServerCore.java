@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.server.work.FairExecutor;
 import dev.tarn.log.PositionedLog;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -138,7 +139,8 @@ public final class ServerCore implements CallHandler {
         inbound = new Budget(
                 resources.loop(),
                 resources.unlimitedBudgets(),
-                resources.sizes().bulkChunk());
+                resources.sizes().bulkChunk(),
+                resources.rebuildSteps());
         outbound = new Budget(
                 resources.loop(),
                 resources.unlimitedBudgets(),
@@ -288,7 +290,9 @@ public final class ServerCore implements CallHandler {
                 lastReadP99Micros,
                 copying || embedded.aboveFloor(),
                 resources.loop().nowMs());
-        boolean lagging = replicas.lagging();
+        boolean lagging = replicas.holdsStreamUp();
+        FairExecutor.giveWay(resources.bulk().work(), lagging);
+        FairExecutor.giveWay(resources.slowWork(), lagging);
         // Copies at the budget's floor would take as much if the controller admitted fewer.
         strained = slowed || (lagging && copying);
         Budget.Load load =

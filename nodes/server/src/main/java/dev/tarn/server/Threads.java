@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import java.lang.management.ThreadMXBean;
 import com.google.common.io.Closer;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.Log;
@@ -94,6 +95,7 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 perPool,
                 Thread.ofPlatform().daemon().name(name + "-" + job + "-", 1).factory());
         parts.register(pool::shutdown);
-        return new FairExecutor(pool);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return new FairExecutor(pool, () -> System.nanoTime() - threads.getCurrentThreadCpuTime());
     }
 }

@@ -40,6 +40,20 @@ class BudgetTest {
     }
 
     @Test
+    void anEndangeredPartitionGoesFirstAndNoUseStarves() {
+        Budget budget = new Budget(loop, false, STEP_BYTES);
+        load = Load.SUFFERING;
+        start(budget);
+        for (int i = 0; i < 8; i++) {
+            copy(budget, Use.ENDANGERED);
+        }
+        bytesPerSecond();
+        assertThat(moved.get(Use.ENDANGERED)).isGreaterThan(2 * moved.get(Use.REBUILD));
+        assertThat(moved.get(Use.REBUILD)).isGreaterThan(2 * moved.get(Use.PUSH));
+        assertThat(moved.get(Use.PUSH)).isPositive();
+    }
+
+    @Test
     void aBadPeriodNowAndThenLeavesTheRateSteady() {
         start(new Budget(loop, false, STEP_BYTES));
         loop.runFor(5_000);

@@ -76,12 +76,13 @@ class RebuildTest {
     void aRebuildSparesBusyPeersIfItGetsATurnAtALogThatAnswers(boolean busy, boolean granted, boolean logAnswers)
             throws IOException {
         rig.pushVersion(102, rows("x".repeat(400_000)), "a", "b", "c", "w");
+        // Or the peers together would be done before the controller answers.
+        rig.replicas().forEach(server -> server.readP99Micros = 50_000);
         rig.logTurnBytesPerSecond = granted ? 10_000_000 : 0;
         if (!logAnswers) {
             rig.await(rig.log.delete(Topic.batch(Rig.DATASET, 102)));
         }
         for (TestServer peer : List.of(rig.server("a"), rig.server("c"))) {
-            peer.readP99Micros = 1_000;
             rig.loop.repeat(100, () -> peer.meters.counter("tarn.read.keys").increment(busy ? 1000 : 1));
         }
         rig.loop.runFor(5_000);
@@ -94,6 +95,36 @@ class RebuildTest {
         assertThat(fromLog > 0).isEqualTo(busy && granted && logAnswers);
         assertThat(b.count("base.reread.bytes")).isZero();
         // The rig outlives the test, and the timers of its calls hold their replies.
+        rig.loop.runFor(60_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aRebuildTakesFromAllNeighboursAndFromAnotherRegionOnlyIfThatIsQuicker(boolean busy, boolean suffering)
+            throws IOException {
+        rig.pushVersion(102, rows("x".repeat(1 << 20)), "a", "b", "c", "w");
+        rig.extraWayWestMs = 5;
+        List<TestServer> neighbours = List.of(rig.server("a"), rig.server("c"));
+        for (TestServer peer : neighbours) {
+            rig.loop.repeat(100, () -> peer.meters.counter("tarn.read.keys").increment(busy ? 1000 : 1));
+            peer.readP99Micros = suffering ? 50_000 : 0;
+        }
+        rig.loop.runFor(5_000);
+        b.wipe();
+        rig.replicas().forEach(server -> server.chunksOfBasesSent = 0);
+
+        b.start();
+        rig.awaitServing("b");
+
+        assertThat(b.text(2, PUSHED)).hasSize(1 << 20);
+        assertThat(neighbours).allMatch(peer -> peer.chunksOfBasesSent > 0);
+        int abroad = rig.server("w").chunksOfBasesSent;
+        int atHome = neighbours.stream().mapToInt(peer -> peer.chunksOfBasesSent).sum();
+        if (suffering) {
+            assertThat(abroad).isGreaterThan(atHome / 2);
+        } else {
+            assertThat(abroad).as("one try at most").isLessThanOrEqualTo(busy ? 1 : 0);
+        }
         rig.loop.runFor(60_000);
     }
 

@@ -59,6 +59,7 @@ final class Rig implements AutoCloseable {
     final ClusterConfig cluster;
     boolean controllerUp = true;
     boolean controlLogHeard = true;
+    long extraWayWestMs;
     long logTurnBytesPerSecond;
 
     private final Map<String, TestServer> servers = new LinkedHashMap<>();

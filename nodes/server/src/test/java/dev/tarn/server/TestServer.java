@@ -55,6 +55,7 @@ final class TestServer implements Transport {
     /** Gets come without their trailer, as from a client of 0.1.0. */
     boolean askedByFirstRelease;
 
+    int chunksOfBasesSent;
     int pollsReceived;
     int probesReceived;
     boolean paused;
@@ -62,6 +63,9 @@ final class TestServer implements Transport {
     boolean slowWorkHeld;
     /** If set, each background job waits so long for its turn. */
     long slowWorkWaitMs;
+
+    /** The same for each job of the live stream. */
+    long liveWorkWaitMs;
 
     Resources.Sizes sizes = Resources.Sizes.DEFAULT;
 
@@ -96,7 +100,7 @@ final class TestServer implements Transport {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
         Loop spare = rig.loop.pausable(() -> paused || slowWorkHeld);
-        Resources.Lane lane = new Resources.Lane(this, work);
+        Resources.Lane lane = new Resources.Lane(this, job -> loop.schedule(Math.max(1, liveWorkWaitMs), job));
         Resources resources = new Resources(
                 loop,
                 log,
@@ -278,6 +282,7 @@ final class TestServer implements Transport {
 
     CompletableFuture<Reply> receive(Call call) {
         probesReceived += call.getFetchStream().getProbe() ? 1 : 0;
+        chunksOfBasesSent += call.hasFetchBase() && !call.getFetchBase().getProbe() ? 1 : 0;
         if (process == null) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
         }
@@ -291,7 +296,7 @@ final class TestServer implements Transport {
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
         CompletableFuture<Reply> result = new CompletableFuture<>();
-        Executor hop = arrival -> rig.loop.schedule(HOP_MS, arrival);
+        Executor hop = arrival -> rig.loop.schedule(HOP_MS + (address.equals("w:1") ? rig.extraWayWestMs : 0), arrival);
         if (!cutOff) {
             hop.execute(() -> rig.deliver(address, call)
                     .whenCompleteAsync(

@@ -1,5 +1,9 @@
 package dev.tarn.server.base;
 
+import dev.tarn.proto.Reply;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.Objects;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
@@ -37,8 +41,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. A rebuild reads the log in
- * place of a busy donor, while the server has a {@link dev.tarn.server.work.LogTurn}.
+ * Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. A rebuild takes each step from
+ * the quickest peer that holds the base: one in its region or, if all those are busy, in any. It reads the log in place of busy
+ * peers while it has a seat in the server's {@link dev.tarn.server.work.LogTurn}.
  */
 final class BasePuller {
     private static final long REVIEW_MS = 200;
@@ -57,6 +62,10 @@ final class BasePuller {
     private Activity reading;
     private Log.@Nullable Cursor cursor;
     private @Nullable Source source;
+    /** The donor's equals, once they have answered. Blocks lie at the same offsets in all. */
+    private List<String> holders = List.of();
+
+    private boolean endangered;
     private Search search = Search.DUE;
     private long nextSearchMs;
     private boolean inStep;
@@ -128,14 +137,14 @@ final class BasePuller {
             progressedMs = inStep || base.position() != reviewedPosition ? host.nowMs() : progressedMs;
             reviewedPosition = base.position();
             logFailed |= host.nowMs() - progressedMs >= LOG_SILENT_MS;
-            if (logFailed || !host.logTurn().ask()) {
+            if (logFailed || !host.logTurn().ask(this)) {
                 leave();
             }
         } else if (source instanceof Source.Donor(PeerSurvey.Answer donor)
                 && donor.reply().getBusy()
                 && use() == Budget.Use.REBUILD
                 && !logFailed
-                && host.logTurn().ask()) {
+                && host.logTurn().ask(this)) {
             take(new Source.TheLog());
             sparesDonor = true;
             progressedMs = host.nowMs();
@@ -160,16 +169,48 @@ final class BasePuller {
 
     private void findDonor() {
         search = search == Search.DUE ? Search.FIRST : Search.AGAIN;
+        SourceRule rule = new SourceRule(replica);
         Consumer<Optional<Source>> found = donor -> {
             search = donor.isPresent() ? Search.DUE : Search.FOUND_NONE;
             nextSearchMs = host.nowMs() + SURVEY_MS;
             donor.ifPresent(this::take);
+            if (donor.isPresent() && use() == Budget.Use.REBUILD && !host.embedded()) {
+                findHolders(rule);
+            }
             review();
         };
         activity.when(
-                new SourceRule(replica).donorOfBase(hosted.push().getId(), base.position()),
+                rule.donorOfBase(hosted.push().getId(), base.position()),
                 found,
                 failure -> found.accept(Optional.empty()));
+    }
+
+    private void findHolders(SourceRule rule) {
+        long pushId = hosted.push().getId();
+        reading.when(
+                rule.holdersAtHome(pushId),
+                atHome -> {
+                    endangered = atHome.size() <= 1;
+                    addHolders(atHome);
+                    // With none at home, the base crosses to this region only for its first replica.
+                    boolean abroad = atHome.isEmpty()
+                            ? !replica.peers().inRegion().contains(source().peer().orElse(""))
+                            : atHome.stream().allMatch(peer -> peer.reply().getBusy());
+                    if (abroad) {
+                        reading.when(rule.holdersAbroad(pushId), this::addHolders, _ -> {});
+                    }
+                },
+                _ -> {});
+    }
+
+    private Source source() {
+        return Objects.requireNonNull(source);
+    }
+
+    private void addHolders(List<PeerSurvey.Answer> more) {
+        holders = Stream.concat(holders.stream(), more.stream().map(PeerSurvey.Answer::address))
+                .distinct()
+                .toList();
     }
 
     private void take(Source wanted) {
@@ -185,12 +226,14 @@ final class BasePuller {
     private void leave() {
         source = null;
         sparesDonor = false;
+        host.logTurn().leave(this);
         stopReading();
     }
 
     private void stopReading() {
         reading.stop();
         inStep = false;
+        holders = List.of();
         reading = activity.child();
         if (cursor != null) {
             cursor.close();
@@ -281,13 +324,16 @@ final class BasePuller {
     }
 
     private CompletableFuture<BaseReply> fetchBlocks(Activity by, String peer) {
-        FetchBase.Builder fetch = fetch().setRebuild(use() == Budget.Use.REBUILD);
+        FetchBase.Builder fetch =
+                fetch().setRebuild(use() == Budget.Use.REBUILD).setEndangered(isEndangered());
         ReplyArrays arrays = replica.owner().replyArrays();
         byte[] room = arrays.take();
-        return host.resources()
-                .bulk()
-                .transport()
-                .call(peer, call(fetch), Timing.BULK_TIMEOUT_MS, room)
+        Function<String, CompletableFuture<Reply>> ask =
+                address -> host.resources().bulk().transport().call(address, call(fetch), Timing.BULK_TIMEOUT_MS, room);
+        int chunkBytes = host.resources().sizes().bulkChunk();
+        return (holders.isEmpty()
+                        ? ask.apply(peer)
+                        : replica.owner().donorSpeeds().call(holders, ask, Reply::getSerializedSize, chunkBytes))
                 .thenComposeAsync(
                         reply -> append(by, fetch.getFrom(), reply.getBaseReply(), () -> arrays.giveBack(room)),
                         host.resources().loop());
@@ -324,7 +370,7 @@ final class BasePuller {
         by.when(
                 host.inbound()
                         .run(
-                                isRescue() ? Budget.Use.RESCUE : use(),
+                                isRescue() ? Budget.Use.RESCUE : isEndangered() ? Budget.Use.ENDANGERED : use(),
                                 replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> by.start(step),
@@ -353,6 +399,11 @@ final class BasePuller {
                 && !sparesDonor
                 && use() == Budget.Use.REBUILD
                 && !replica.servesCurrentVersion();
+    }
+
+    /** Whether the region has at most one other copy of what the replica needs to serve. */
+    private boolean isEndangered() {
+        return endangered && !replica.servesCurrentVersion();
     }
 
     private Budget.Use use() {

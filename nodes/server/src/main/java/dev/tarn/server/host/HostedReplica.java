@@ -1,5 +1,7 @@
 package dev.tarn.server.host;
 
+import dev.tarn.server.replication.Timing;
+import dev.tarn.server.work.Backlog;
 import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
@@ -54,6 +56,7 @@ public final class HostedReplica {
     private final Troubles troubles;
     private final Bases bases = new Bases(this);
     private final ReplicaJobs jobs = new ReplicaJobs(this);
+    private final Backlog backlog = new Backlog();
     private volatile Dataset dataset;
     private ReplicaState state = new Opening();
     /** Null while it is opening, and if it has halted without one. */
@@ -146,6 +149,7 @@ public final class HostedReplica {
         Preconditions.checkState(state.mayBecome(next), "%s can't go from %s to %s", this, state, next);
         state.leave();
         state = next;
+        noteBacklog(false);
     }
 
     /** Holds the bases and the part of the stream that the dataset needs now. */
@@ -424,6 +428,18 @@ public final class HostedReplica {
 
     public long lagMs() {
         return Math.min(host.nowMs() - freshAsOfMs(), GetReply.UNKNOWN_LAG_MS);
+    }
+
+    /** Its reader says whether it has records in reach that are not stored yet. */
+    public void noteBacklog(boolean present) {
+        backlog.note(present, host.nowMs());
+    }
+
+    /** Whether it serves, and stores its stream too slowly. Another source would not help, but less of other work would. */
+    public boolean isHeldUp() {
+        return backlog.lasts(host.nowMs())
+                && lagMs() > Timing.MISSED_BEAT_MS
+                && openView().filter(Replica::serving).isPresent();
     }
 
     public long freshAsOfMs() {

@@ -1,5 +1,6 @@
 package dev.tarn.server.host;
 
+import dev.tarn.server.base.DonorSpeeds;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
@@ -40,9 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
-    /** Past this a lag shows an outage, which slower copies would not cure. */
-    private static final long OUTAGE_LAG_MS = 10_000;
-
     private static final long DESCRIPTION_MS_PER_REPLICA = 40;
     private static final long OLDEST_DESCRIPTION_MS = 2_900;
 
@@ -57,6 +55,7 @@ public final class Replicas {
     private final Sweeper sweeper;
     private final SpareBases spares;
     private final ReplyArrays replyArrays;
+    private final DonorSpeeds donorSpeeds;
     private final JobBatches liveJobs;
     private final LeaderLinks leaderLinks;
     private final RecentChunks recentChunks;
@@ -87,6 +86,7 @@ public final class Replicas {
         spares = new SpareBases(host, activity, this::sweepSoon);
         replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
         Resources resources = host.resources();
+        donorSpeeds = new DonorSpeeds(resources.loop());
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
         leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport(), host.logEnds());
         recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
@@ -245,6 +245,10 @@ public final class Replicas {
         return replyArrays;
     }
 
+    public DonorSpeeds donorSpeeds() {
+        return donorSpeeds;
+    }
+
     /** Rises whenever a replica's files may have changed. Those who then look go through all, so a trickle of records counts only now and then. */
     public long changes() {
         return changes;
@@ -357,15 +361,9 @@ public final class Replicas {
                                 replica.halted() || (replica.servesCurrentVersion() && !replica.mayRefetch()));
     }
 
-    /** Whether a replica that serves is falling behind its live stream. */
-    public boolean lagging() {
-        long nowMs = host.nowMs();
-        return hosted.values().stream().anyMatch(replica -> {
-            long lagMs = nowMs - replica.freshAsOfMs();
-            return lagMs > Timing.STALE_MS
-                    && lagMs < OUTAGE_LAG_MS
-                    && replica.view().serving();
-        });
+    /** Whether this server is too slow for some replica's live stream. A source that is late doesn't count. */
+    public boolean holdsStreamUp() {
+        return hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
     }
 
     /** Judges which datasets have outgrown the server. */

@@ -143,7 +143,7 @@ public final class LogReader {
         }
         long lagMs = replica.lagMs();
         if (replica.view().caughtUp()) {
-            host.logEnds().stall.note(this, lagMs);
+            host.logEnds().stall.note(this, replica.isHeldUp() ? 0 : lagMs);
         }
         // Where only the proofs are late, another copy would give no more.
         boolean keepsUp = lagMs <= Timing.STALE_MS
@@ -327,6 +327,7 @@ public final class LogReader {
 
     private void write(Batch batch) {
         heardMs = host.nowMs();
+        replica.noteBacklog(true);
         activity.when(submit(batch), written -> wrote(batch, written), failure -> onFailure.run());
     }
 
@@ -349,6 +350,7 @@ public final class LogReader {
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {
+        replica.noteBacklog(false);
         if (replica.dataset().getSpec().getTtlMs() > 0) {
             expiry.applied(batch.records(), replica.stream().state(), host.nowMs());
         }

@@ -4,15 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Notices that most of the partitions which a server reads from the log have gone stale together. The cause is then the log,
- * and thousands of replicas that each looked for another source would keep it overloaded. It lives on the loop.
+ * Notices that most of the partitions which a server reads from the log have gone stale together while they waited for it.
+ * The cause is then the log, and thousands of replicas that each looked for another source would keep it overloaded. It lives on the loop.
  */
 final class LogStall {
     /** In a region of 1,500 servers and 7,500 partitions, each reads five. */
     static final int FEWEST_PARTITIONS = 4;
-
-    /** A reader lags by more at its beat only if it has missed one. */
-    private static final long MISSED_BEAT_MS = 1_800;
 
     /** Lets the other servers' leaders recover too. */
     private static final long AFTERMATH_MS = 3_000;
@@ -24,7 +21,7 @@ final class LogStall {
     private long untilMs = Long.MIN_VALUE;
 
     void note(Object reader, long lagMs) {
-        boolean missed = lagMs > MISSED_BEAT_MS;
+        boolean missed = lagMs > Timing.MISSED_BEAT_MS;
         if ((missed ? stale : fresh).add(reader)) {
             (missed ? fresh : stale).remove(reader);
         }

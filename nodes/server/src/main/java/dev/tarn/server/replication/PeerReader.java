@@ -117,7 +117,7 @@ public final class PeerReader {
     }
 
     private CompletableFuture<Step> fetch(boolean bulk, boolean paced) {
-        Lane lane = bulk ? host.resources().bulk() : host.resources().live();
+        Lane lane = isSpare(bulk) ? host.resources().bulk() : host.resources().live();
         Call call = Call.newBuilder()
                 .setFetchStream(
                         request(bulk).setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS).setRebuild(paced))
@@ -131,6 +131,11 @@ public final class PeerReader {
                         host.resources().loop());
     }
 
+    /** On full cores spare threads hardly run, so a replica that serves catches up on live ones. */
+    private boolean isSpare(boolean bulk) {
+        return bulk && !replica.view().caughtUp();
+    }
+
     private FetchStream.Builder request(boolean bulk) {
         return FetchStream.newBuilder()
                 .setDatasetId(replica.id().datasetId())
@@ -139,7 +144,7 @@ public final class PeerReader {
                 .setRecordFormat(StreamRecords.FORMAT)
                 .setFrom(replica.position())
                 .setLossesAccepted(replica.lossesAccepted())
-                .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
+                .setMaxBytes(isSpare(bulk) ? 0 : replica.owner().liveChunkBytes())
                 .setEmbedded(host.embedded());
     }
 
@@ -167,7 +172,8 @@ public final class PeerReader {
             Recycler.ARRAYS.giveBack(room, room.length);
             return new Step(answer, taken);
         };
-        return bulk
+        replica.noteBacklog(true);
+        return isSpare(bulk)
                 ? replica.jobs().change(activity, host.resources().bulk().work(), job)
                 : replica.jobs().changeLive(activity, bytes, job);
     }
@@ -191,19 +197,24 @@ public final class PeerReader {
         }
         host.count(bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER, bytes);
         replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
+        replica.noteBacklog(
+                replica.position() < latest.position() && !replica.writer().isPausedAtHold());
         if (!step.taken() && !replica.writer().isPausedAtHold()) {
             onEnd.accept(Ending.NEEDS_LOG);
         } else if (!leader && (replica.position() >= latest.position() || canGoOnAlone())) {
             onEnd.accept(Ending.COPIED);
         } else if (!leader && !replica.peers().inRegion().contains(address()) && isOutrun()) {
             onEnd.accept(Ending.OUTRUN);
-        } else if (!bulk
-                && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS
-                && !host.logEnds().stall.lasts(host.nowMs())) {
+        } else if (!bulk && isStale(latest.reply()) && !host.logEnds().stall.lasts(host.nowMs())) {
             onEnd.accept(Ending.FAILED);
         } else {
             next();
         }
+    }
+
+    /** By the leader's own figure, since the time that its chunk took to be stored here is not its fault. */
+    private static boolean isStale(StreamReply leader) {
+        return !leader.hasFreshMs() || -leader.getFreshMs() > Timing.STALE_MS;
     }
 
     /** True if the copy was under twice as fast as the stream. The backlog isn't judged, as the budget paces it. */

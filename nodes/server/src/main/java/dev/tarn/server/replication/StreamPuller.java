@@ -49,12 +49,14 @@ public final class StreamPuller {
         });
     }
 
+    /** Whether no other source would help a reader of the log, because the log is late for all, or this server is too slow. */
     private boolean awaitsLog() {
         return replica.state() instanceof Leading
                 && replica.view().serving()
                 && !replica.predatesLoss()
                 && !States.lossReported(host.state().get(), replica.id().datasetId())
-                && host.nowMs() - reviewedMs < host.logEnds().stall.reviewGapMs(host.nowMs());
+                && (replica.isHeldUp()
+                        || host.nowMs() - reviewedMs < host.logEnds().stall.reviewGapMs(host.nowMs()));
     }
 
     private void review(SourceRule rule) {

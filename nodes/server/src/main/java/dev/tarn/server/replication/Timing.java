@@ -16,6 +16,9 @@ public final class Timing {
     /** Added while the follower's own server finds the log late. The leader is then more likely busy than dead, and the log no better. */
     static final long STALL_PATIENCE_MS = 2_000;
 
+    /** A reader of the log lags by more at its beat only if it has missed one. */
+    public static final long MISSED_BEAT_MS = 1_800;
+
     /** A replica that lags by more doesn't lead. One that has just started serves once it lags by less. */
     public static final long STALE_MS = 2_500;
 

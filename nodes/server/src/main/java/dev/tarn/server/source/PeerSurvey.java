@@ -75,6 +75,16 @@ public final class PeerSurvey {
         return found;
     }
 
+    /** All whose answers pass, in the order given. */
+    CompletableFuture<List<Answer>> all(List<String> peers, Predicate<Answer> test) {
+        List<CompletableFuture<Optional<Answer>>> answers =
+                peers.stream().map(peer -> asked.computeIfAbsent(peer, this::ask)).toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> answers.stream()
+                        .flatMap(answer -> answer.resultNow().filter(test).stream())
+                        .toList());
+    }
+
     /** As {@link #first}, and other regions are asked only if this one has no such peer. */
     CompletableFuture<Optional<Answer>> nearest(PeerAddresses peers, Predicate<Answer> test) {
         return nearest(peers.inRegion(), peers.elsewhere(), test);

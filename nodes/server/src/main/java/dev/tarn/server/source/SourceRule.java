@@ -114,11 +114,24 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     /** A peer that holds the base whole, or one in the region that has more of it than this position. */
     public CompletableFuture<Optional<Source>> donorOfBase(long pushId, long position) {
         List<String> neighbours = replica.peers().inRegion();
-        Predicate<Answer> hasMore = peer -> peer.reply().getWholeBasesList().contains(pushId)
+        Predicate<Answer> hasMore = peer -> holds(pushId).test(peer)
                 || (neighbours.contains(peer.address()) && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
         // A follower leaves other regions to its leader, so that the base crosses to this one once.
         return (leader().isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
                 .thenApply(donor -> donor.map(Source.Donor::new));
+    }
+
+    /** The peers in the region that hold the base whole. */
+    public CompletableFuture<List<Answer>> holdersAtHome(long pushId) {
+        return survey.all(replica.peers().inRegion(), holds(pushId));
+    }
+
+    public CompletableFuture<List<Answer>> holdersAbroad(long pushId) {
+        return survey.all(replica.peers().elsewhere(), holds(pushId));
+    }
+
+    private static Predicate<Answer> holds(long pushId) {
+        return peer -> peer.reply().getWholeBasesList().contains(pushId);
     }
 
     /** Whether the replica can't read the log, or reads it and has got no record for a while. */

@@ -1,5 +1,6 @@
 package dev.tarn.server.work;
 
+import org.jspecify.annotations.Nullable;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -11,7 +12,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Admits the steps of bulk copies in one direction: a few at a time, at a byte rate that falls while reads or the
- * live stream suffer. Rebuilds go before pushes, and neither starves; datasets take turns. Call it on the loop alone.
+ * live stream suffer. Each {@link Use} goes before the next, and none starves; datasets take turns. Call it on the loop alone.
  */
 public final class Budget {
     private static final long FEWEST_STEPS_PER_SECOND = 16;
@@ -22,12 +23,14 @@ public final class Budget {
 
     private static final long FASTEST_BYTES_PER_SECOND = 8L << 30;
     private static final int CONCURRENT_STEPS = 8;
-    private static final int REBUILD_STEPS_PER_PUSH_STEP = 3;
+    private static final int STEPS_BEFORE_A_LOWER_USE = 3;
     private static final long BURST_MS = 20;
 
     public enum Use {
         /** No replica can serve the data until this copy ends. An outage is worse than slow reads, so it isn't paced. */
         RESCUE,
+        /** The rebuild of a partition that one more fault would take from the region. */
+        ENDANGERED,
         REBUILD,
         PUSH
     }
@@ -43,20 +46,40 @@ public final class Budget {
     private final boolean unlimited;
     private final int stepBytes;
     private final long slowestBytesPerSecond;
-    private final FairQueue<Runnable> rebuilds = new FairQueue<>();
-    private final FairQueue<Runnable> pushes = new FairQueue<>();
+    private final int mostRebuildSteps;
+    private final Line[] lines = {new Line(Use.ENDANGERED), new Line(Use.REBUILD), new Line(Use.PUSH)};
     private volatile long bytesPerSecond = FASTEST_BYTES_PER_SECOND;
     private boolean suffered;
     private long harmfulBytesPerSecond;
     private int running;
-    private int rebuildStepsInARow;
+    private int pushing;
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
     private boolean wakeScheduled;
     private long bytesSinceAdjusted;
     private final Set<Use> usesSinceAdjusted = EnumSet.noneOf(Use.class);
     private long adjustedMs;
 
+    private final class Line {
+        final Use use;
+        final FairQueue<Runnable> waiting = new FairQueue<>();
+        int stepsInARow;
+
+        Line(Use use) {
+            this.use = use;
+        }
+
+        boolean isDue() {
+            return !waiting.isEmpty() && running < mostRebuildSteps && (use != Use.PUSH || pushing < CONCURRENT_STEPS);
+        }
+    }
+
     public Budget(Loop loop, boolean unlimited, int stepBytes) {
+        this(loop, unlimited, stepBytes, 0);
+    }
+
+    /** @param rebuildSteps how many may be under way, if more than the usual few: a receiver's mostly wait for other servers */
+    public Budget(Loop loop, boolean unlimited, int stepBytes, int rebuildSteps) {
+        mostRebuildSteps = Math.max(CONCURRENT_STEPS, rebuildSteps);
         this.loop = loop;
         this.unlimited = unlimited;
         this.stepBytes = stepBytes;
@@ -70,7 +93,7 @@ public final class Budget {
         if (unlimited || use == Use.RESCUE) {
             return step.get();
         }
-        FairQueue<Runnable> queue = use == Use.REBUILD ? rebuilds : pushes;
+        FairQueue<Runnable> queue = lines[use.ordinal() - Use.ENDANGERED.ordinal()].waiting;
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         Runnable admit = () -> turn.complete(true);
         Loop.Timer timer = loop.schedule(patienceMs, () -> {
@@ -81,7 +104,7 @@ public final class Budget {
             timer.cancel();
             usesSinceAdjusted.add(use);
             return turn.thenCompose(_ -> step.get())
-                    .whenCompleteAsync((value, failure) -> ended(failure == null ? bytes.applyAsLong(value) : 0), loop);
+                    .whenCompleteAsync((value, failure) -> ended(use, failure == null ? bytes.applyAsLong(value) : 0), loop);
         });
         queue.add(datasetId, admit);
         admitNext();
@@ -131,7 +154,8 @@ public final class Budget {
         return bytesPerSecond;
     }
 
-    private void ended(long bytes) {
+    private void ended(Use use, long bytes) {
+        pushing -= use == Use.PUSH ? 1 : 0;
         running--;
         bytesSinceAdjusted += bytes;
         charge(bytes - stepBytes);
@@ -143,20 +167,33 @@ public final class Budget {
     }
 
     private void admitNext() {
-        while (running < CONCURRENT_STEPS && !(rebuilds.isEmpty() && pushes.isEmpty())) {
+        for (Line line = nextLine(); line != null; line = nextLine()) {
             double owedMs = paidUntilMs - (double) loop.nowMs();
             if (owedMs > 0) {
                 wakeAfter((long) Math.ceil(owedMs));
                 return;
             }
-            boolean pushesTurn =
-                    rebuilds.isEmpty() || (!pushes.isEmpty() && rebuildStepsInARow >= REBUILD_STEPS_PER_PUSH_STEP);
-            rebuildStepsInARow = pushesTurn ? 0 : Math.min(rebuildStepsInARow + 1, REBUILD_STEPS_PER_PUSH_STEP);
+            for (int i = 0; !lines[i].equals(line); i++) {
+                lines[i].stepsInARow = 0;
+            }
+            line.stepsInARow = Math.min(line.stepsInARow + 1, STEPS_BEFORE_A_LOWER_USE);
             running++;
+            pushing += line.use == Use.PUSH ? 1 : 0;
             // In advance, or all the steps that may run together would start together, however low the rate.
             charge(stepBytes);
-            (pushesTurn ? pushes : rebuilds).remove().run();
+            line.waiting.remove().run();
         }
+    }
+
+    /** The first that hasn't had its steps in a row, or else the last that is due. */
+    private @Nullable Line nextLine() {
+        Line next = null;
+        for (Line line : lines) {
+            if (line.isDue() && (next == null || next.stepsInARow >= STEPS_BEFORE_A_LOWER_USE)) {
+                next = line;
+            }
+        }
+        return next;
     }
 
     private void wakeAfter(long delayMs) {

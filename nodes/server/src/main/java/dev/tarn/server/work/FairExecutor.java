@@ -1,5 +1,7 @@
 package dev.tarn.server.work;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.Executor;
 
 /** A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. */
@@ -7,16 +9,36 @@ public final class FairExecutor implements Executor {
     /** No dataset has this id. The server's own jobs take their turns under it. */
     private static final long SERVER = 0;
 
-    private final Executor pool;
-    private final FairQueue<Runnable> waiting = new FairQueue<>();
+    /** While it gives way, a thread rests so many times as long as its last job waited for a core or the disk. */
+    private static final int REST_PER_WAIT = 7;
 
-    public FairExecutor(Executor pool) {
+    private static final long LONGEST_REST_NANOS = 3_000_000_000L;
+    private static final long REST_STEP_NANOS = 50_000_000;
+
+    private final Executor pool;
+    private final LongSupplier idleNanos;
+    private final FairQueue<Runnable> waiting = new FairQueue<>();
+    private volatile boolean givingWay;
+
+    /** @param idleNanos a clock that runs while the calling thread doesn't */
+    public FairExecutor(Executor pool, LongSupplier idleNanos) {
+        this.idleNanos = idleNanos;
         this.pool = pool;
     }
 
     /** A dataset's way into an executor. One that isn't fair, such as a simulation's, keeps its own order. */
     public static Executor shareOf(Executor executor, long datasetId) {
         return executor instanceof FairExecutor fair ? job -> fair.execute(datasetId, job) : executor;
+    }
+
+    /**
+     * Has a pool leave most of a full machine to other threads, whether or not the kernel ranks them. Jobs that wait for nothing
+     * take nothing from anyone, and go on as before. See journal/rebuilds.md.
+     */
+    public static void giveWay(Executor executor, boolean giveWay) {
+        if (executor instanceof FairExecutor fair) {
+            fair.givingWay = giveWay;
+        }
     }
 
     @Override
@@ -26,6 +48,21 @@ public final class FairExecutor implements Executor {
 
     private void execute(long datasetId, Runnable job) {
         waiting.add(datasetId, job);
-        pool.execute(() -> waiting.remove().run());
+        pool.execute(() -> {
+            if (givingWay) {
+                runAndRest(waiting.remove());
+            } else {
+                waiting.remove().run();
+            }
+        });
+    }
+
+    private void runAndRest(Runnable job) {
+        long idleBefore = idleNanos.getAsLong();
+        job.run();
+        long restNanos = Math.min(REST_PER_WAIT * (idleNanos.getAsLong() - idleBefore), LONGEST_REST_NANOS);
+        for (; restNanos > 0 && givingWay; restNanos -= REST_STEP_NANOS) {
+            LockSupport.parkNanos(Math.min(restNanos, REST_STEP_NANOS));
+        }
     }
 }

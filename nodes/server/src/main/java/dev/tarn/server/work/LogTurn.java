@@ -1,5 +1,7 @@
 package dev.tarn.server.work;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.function.LongSupplier;
@@ -14,6 +16,10 @@ public final class LogTurn {
 
     private static final long WANTED_FOR_MS = 2_000;
 
+    /** So many bases fill a turn. The others go on copying from peers, which adds to its rate. */
+    private static final int SEATS = 4;
+
+    private final Set<Object> seated = new HashSet<>();
     private final Loop loop;
     private final LongSupplier keysPerSecond;
     private final Runnable reportSoon;
@@ -37,13 +43,23 @@ public final class LogTurn {
         return keysPerSecond.getAsLong() >= BUSY_KEYS_PER_SECOND;
     }
 
-    /** Has the next reports ask for a turn, and returns whether the server holds one. */
-    public boolean ask() {
+    /** Has the next reports ask for a turn, and returns whether the server holds one in which the reader has a seat. */
+    public boolean ask(Object reader) {
         if (!isWanted()) {
             reportSoon.run();
         }
         wantedUntilMs = loop.nowMs() + WANTED_FOR_MS;
-        return loop.nowMs() < heldUntilMs;
+        if (loop.nowMs() >= heldUntilMs) {
+            return false;
+        }
+        if (seated.size() < SEATS) {
+            seated.add(reader);
+        }
+        return seated.contains(reader);
+    }
+
+    public void leave(Object reader) {
+        seated.remove(reader);
     }
 
     public boolean isWanted() {

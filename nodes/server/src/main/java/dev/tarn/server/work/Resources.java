@@ -27,6 +27,9 @@ public record Resources(
         Machine machine,
         ClockWitness clockWitness) {
 
+    /** Enough to fill 10 Gbit/s from a region that is 80 ms away. */
+    private static final int MOST_REBUILD_STEPS = 48;
+
     /** For a log whose time no log node vouches for. */
     public Resources(
             Loop loop,
@@ -39,6 +42,11 @@ public record Resources(
             Sizes sizes,
             Machine machine) {
         this(loop, log, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, new ClockWitness(loop, null));
+    }
+
+    /** How many chunks a rebuild may await at once. Each has an array on the heap. */
+    public int rebuildSteps() {
+        return (int) Math.min(MOST_REBUILD_STEPS, machine.heapBytes() / 16 / sizes.pushChunk());
     }
 
     public Resources withLive(Transport transport) {

@@ -1,0 +1,109 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.log.Topic;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.server.replication.Timing;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import com.google.protobuf.ByteString;
+
+/** H1420. Server a leads five partitions and b four more, and each has a steady stream. */
+class LiveFirstTest {
+    private static final double FAST_BYTES_PER_SECOND = 1e9;
+
+    private Rig rig;
+    private TestServer a;
+    private TestServer b;
+
+    @BeforeEach
+    void start(@TempDir Path dir) {
+        rig = new Rig(dir, DatasetSpec.newBuilder());
+        a = rig.server("a");
+        b = rig.server("b");
+        List<Topic> streams = new ArrayList<>(List.of(Rig.STREAM));
+        LongStream.range(100, 105).forEach(id -> streams.add(rig.addDataset(id)));
+        rig.place("east", "b", "a", "c");
+        LongStream.range(105, 109).forEach(id -> streams.add(rig.addDataset(id)));
+        byte[] put = Rig.record(Rig.keys(1).getFirst())
+                .setPut(ByteString.copyFromUtf8("value"))
+                .build()
+                .toByteArray();
+        rig.loop.repeat(200, () -> streams.forEach(stream -> rig.log.append(stream, 0, put)));
+        rig.loop.runFor(5_000);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.replicas().forEach(TestServer::releaseBulkWork);
+        rig.close();
+    }
+
+    @Test
+    void aSlowServerDoesNotBlameTheLogAndSoLeavesAStaleLeader() {
+        b.liveWorkWaitMs = 1_500;
+        rig.loop.runFor(10_000);
+
+        a.setLogAway(true);
+        rig.loop.runFor(20_000);
+
+        assertThat(b.report().getReplicasList()).allMatch(replica -> replica.getLagMs() < 10_000);
+    }
+
+    @Test
+    void aSlowFollowerDoesNotBlameItsLeader() {
+        TestServer c = rig.server("c");
+        c.liveWorkWaitMs = 2_600;
+        double before = c.logBytes();
+
+        rig.loop.runFor(20_000);
+
+        assertThat(c.logBytes()).isEqualTo(before);
+        assertThat(c.report().getReplicasList()).extracting(ReplicaReport::getState).containsOnly("following");
+        assertThat(c.replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
+    }
+
+    @Test
+    void aServingReplicaCatchesUpWithoutSpareThreads() {
+        TestServer w = rig.server("w");
+        w.heldBulkWork = new ArrayList<>();
+        w.setLogAway(true);
+
+        rig.loop.runFor(30_000);
+
+        assertThat(w.report().getReplicasList()).allMatch(replica -> replica.getLagMs() < 10_000);
+    }
+
+    @Test
+    void aLateLogCutsNoBudget() {
+        rig.replicas().forEach(server -> server.log.setDelayMs(() -> 3_000));
+
+        for (int second = 0; second < 20; second++) {
+            rig.loop.runFor(1_000);
+            assertThat(rig.replicas()).allMatch(server -> budget(server) > FAST_BYTES_PER_SECOND);
+        }
+        assertThat(a.replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
+    }
+
+    @Test
+    void aServerThatHoldsItsStreamUpCutsItsOwnBudgetAlone() {
+        a.liveWorkWaitMs = 1_500;
+
+        rig.loop.runFor(10_000);
+
+        assertThat(budget(a)).isLessThan(20e6);
+        assertThat(budget(rig.server("c"))).isGreaterThan(FAST_BYTES_PER_SECOND);
+    }
+
+    private static double budget(TestServer server) {
+        return server.meters.get("tarn.server.budget.in.bytes.per.second").gauge().value();
+    }
+}
