@@ -40,7 +40,12 @@ public final class RecordCorpus {
 
     /** Creates the target's dataset, and pushes so many records. */
     public void load(TarnTarget target, int keys, boolean compress) {
-        target.create(DatasetSpec.newBuilder().addKeyColumns(KEY_COLUMN), SCHEMA);
+        load(target, keys, 0, compress);
+    }
+
+    /** @param partitions 0 for the default */
+    public void load(TarnTarget target, int keys, int partitions, boolean compress) {
+        target.create(DatasetSpec.newBuilder().addKeyColumns(KEY_COLUMN).setPartitions(partitions), SCHEMA);
         target.push(keys, number -> value(number, 1), compress);
     }
 

@@ -75,6 +75,9 @@ final class ClientsBenchCommand extends Subcommand {
                     "For wide, multiples of 3 (default: 150,501,1500). For lost-server, one number (default: 12).")
     private List<Integer> servers = new ArrayList<>();
 
+    @Option(names = "--server-mb", paramLabel = "N", description = "For lost-server: what each holds. Default: 500.")
+    private int serverMb = LostServer.SERVER_MB;
+
     @Option(names = "--threads", paramLabel = "N", description = "For wide: the client's network threads. Default: 1.")
     private int threads = 1;
 
@@ -122,6 +125,9 @@ final class ClientsBenchCommand extends Subcommand {
         if (parts.contains(Part.WIDE) && servers.stream().anyMatch(count -> count < SERVERS || count % SERVERS != 0)) {
             throw wrongUsage("For wide, --servers must be multiples of 3");
         }
+        if (serverMb < 20 || serverMb > 100_000) {
+            throw wrongUsage("--server-mb must be from 20 to 100,000");
+        }
         if (parts.contains(Part.LOST_SERVER)
                 && (servers.size() > 1 || servers.stream().anyMatch(count -> count < 2))) {
             throw wrongUsage("For lost-server, --servers must be one number, and at least 2");
@@ -139,10 +145,9 @@ final class ClientsBenchCommand extends Subcommand {
                 new ClientsBench.Plan(parts, clients, serverCores, Math.max(0, peak), tls, valueBytes, seed);
         figures.setAll((ObjectNode) Output.of(ClientsBench.run(dir, Layout.onFreePorts(regions, SERVERS), plan, out)));
         if (parts.contains(Part.LOST_SERVER)) {
-            LostServer.Result result =
-                    LostServer.measure(servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(), seed, this::note);
-            out.accept(result.line());
-            figures.setAll((ObjectNode) Output.of(result));
+            LostServer.Plan lost = new LostServer.Plan(
+                    servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(), serverMb, Math.max(0, peak), seed);
+            LostServer.measure(lost, this::note, out).forEach(part -> figures.setAll((ObjectNode) Output.of(part)));
         }
         return figures;
     }

@@ -1,26 +1,49 @@
 package dev.tarn.bench.peers;
 
-import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.local.LocalNode;
+import dev.tarn.local.Poll;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Finds the highest rate that a region of one-core servers holds, and then that with its busiest server dead. */
+/**
+ * Finds the highest rate that a region of one-core servers holds, and then that with its busiest server dead. That server then
+ * comes back with an empty disk, and is rebuilt beside reads. Reads score embeddings of 14 KB, which costs a server several
+ * times what it costs the generator.
+ */
 public final class LostServer {
     public static final int SERVERS = 12;
+    public static final int SERVER_MB = 500;
 
-    private static final int KEYS_PER_SERVER = 80_000;
-    /** The second search starts from this share of the first one's result. */
-    private static final double SURE_SHARE = 0.5;
+    private static final int VALUE_BYTES = 15 * 1024;
+    private static final int START_KEYS_PER_CORE = 80_000;
+    /** The second search starts from this share of the first one's result, and a rebuild runs beside it. */
+    private static final double BUSY_SHARE = 0.55;
     /** The generator's own queues then lower the rate that holds. */
     private static final double BUSY_GENERATOR = 0.75;
+
+    private static final Duration UNTIL_KNOWN_DEAD = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    /**
+     * What to run.
+     *
+     * @param serverMb what each server holds
+     * @param knownPeak in reads a second, which skips both searches; or 0
+     */
+    public record Plan(int servers, int serverMb, double knownPeak, long seed) {}
 
     /**
      * The rates are the whole region's keys a second.
@@ -29,9 +52,9 @@ public final class LostServer {
      * @param generatorBusy the share of the readers' cores that the first rate took
      * @param spoiled whether the host or the load generator may have set either limit
      */
-    public record Result(
+    public record Peaks(
             long well, long oneDead, long wellFailed, long oneDeadFailed, double generatorBusy, boolean spoiled) {
-        public String line() {
+        String line() {
             return String.format(
                     Locale.ROOT,
                     "The region held %,d keys/s (failed %,d), and with one server dead %,d (failed %,d): %.0f%%%s",
@@ -44,76 +67,143 @@ public final class LostServer {
         }
     }
 
-    /** A controller rebuilds a server's replicas elsewhere after 30 s. So this one returns between trials, and is killed again. */
-    private static final class Victim {
-        private static final int MOST_SECONDS_DEAD = 22;
-        private static final Duration UNTIL_KNOWN_DEAD = Duration.ofSeconds(3);
-
-        private final TarnContender tarn;
-        private final LocalNode node;
-        private final Stopwatch dead = Stopwatch.createUnstarted();
-
-        Victim(TarnContender tarn) {
-            this.tarn = tarn;
-            node = tarn.setBusiestAside();
-        }
-
-        void keepDeadFor(int seconds) {
-            if (dead.isRunning() && dead.elapsed().toSeconds() + seconds < MOST_SECONDS_DEAD) {
-                return;
-            }
-            tarn.restart();
-            node.kill();
-            dead.reset().start();
-            Uninterruptibles.sleepUninterruptibly(UNTIL_KNOWN_DEAD);
+    /** @param rebuildP99Ms of the worst window of reads beside it */
+    public record Rebuild(
+            long rebuildMb, long rebuildMbPerSecond, long rebuildMbFromLog, double rebuildP99Ms, long rebuildFailedReads) {
+        String line() {
+            return String.format(
+                    Locale.ROOT,
+                    "%,d MB were rebuilt at %,d MB/s, %,d of them from the log. Reads had a p99 of %.1f ms, and %,d failed",
+                    rebuildMb,
+                    rebuildMbPerSecond,
+                    rebuildMbFromLog,
+                    rebuildP99Ms,
+                    rebuildFailedReads);
         }
     }
 
-    private LostServer() {}
+    private final Stage stage;
+    private final Trials trials;
+    private final TarnContender tarn;
+
+    private LostServer(Stage stage) throws IOException {
+        this.stage = stage;
+        trials = stage.start(Store.TARN, stage.shape());
+        tarn = stage.tarn();
+        stage.clearReadersCores();
+    }
 
     /** It has one region, so that no other can answer for the dead server. */
-    static Shape shape(int servers) {
+    static Shape shape(int servers, int serverMb) {
         return new Shape(
                 "lost-server",
                 servers,
                 100,
-                1024,
-                KEYS_PER_SERVER * servers,
-                Set.of(Shape.Trait.ONE_REGION, Shape.Trait.MANY_SERVERS));
+                VALUE_BYTES,
+                Math.toIntExact(serverMb * 1_000_000L / VALUE_BYTES * servers / Math.min(3, servers)),
+                Set.of(Shape.Trait.ONE_REGION, Shape.Trait.MANY_SERVERS, Shape.Trait.SCORES, Shape.Trait.LESS_SKEW));
     }
 
-    public static Result measure(int servers, long seed, Consumer<String> progress) throws IOException {
-        Shape shape = shape(servers);
-        try (Stage stage = new Stage(shape, new Stage.Settings(seed, 0, null), progress)) {
-            Trials trials = stage.start(Store.TARN, shape);
-            stage.clearReadersCores();
-            RateSearch well =
-                    new RateSearch(Peers.startRate(shape, stage.cores()), RateSearch.Effort.QUICK, trials::run);
-            long wellKeys = well.peak().worst().keysPerSecond();
+    /** Returns the {@link Peaks}, unless one is known, and the {@link Rebuild}. */
+    public static List<Record> measure(Plan plan, Consumer<String> progress, Consumer<String> out) throws IOException {
+        try (Stage stage =
+                new Stage(shape(plan.servers, plan.serverMb), new Stage.Settings(plan.seed, 0, null), progress)) {
+            return new LostServer(stage).measure(plan.knownPeak, out);
+        }
+    }
 
-            List<Set<String>> replicas = stage.tarn().replicas();
-            Victim victim = new Victim(stage.tarn());
-            stage.note(victim.node.name() + " is dead in the next trials");
-            RateSearch oneDead = new RateSearch(
-                    SURE_SHARE * wellKeys / shape.batchKeys(), RateSearch.Effort.QUICK, (rate, length) -> {
-                        // All is warm by now.
-                        RateSearch.Length run = length == RateSearch.Length.WARMUP ? RateSearch.Length.SHORT : length;
-                        victim.keepDeadFor(run.seconds);
-                        return trials.run(rate, run);
-                    });
-            long oneDeadKeys = oneDead.peak().worst().keysPerSecond();
-            if (!stage.tarn().replicas().equals(replicas)) {
-                throw new TarnException(
-                        ErrorCode.UNAVAILABLE, "Replicas moved during the search, so it didn't measure a dead server");
-            }
-            double generatorBusy = well.peak().usage().busy().getOrDefault("readers", 0.0);
-            return new Result(
-                    wellKeys,
-                    oneDeadKeys,
-                    Math.round(well.lowestFailed() * shape.batchKeys()),
-                    Math.round(oneDead.lowestFailed() * shape.batchKeys()),
-                    generatorBusy,
-                    generatorBusy > BUSY_GENERATOR || well.limitedByVoids() || oneDead.limitedByVoids());
+    private List<Record> measure(double knownPeak, Consumer<String> out) throws IOException {
+        List<Record> results = new ArrayList<>();
+        List<Set<String>> replicas = tarn.replicas();
+        double peak = knownPeak;
+        LocalNode victim;
+        if (knownPeak > 0) {
+            trials.warmUpFor(BUSY_SHARE * peak);
+            victim = killBusiest();
+        } else {
+            RateSearch well = new RateSearch(
+                    stage.shape().readsPerSecond(START_KEYS_PER_CORE), RateSearch.Effort.QUICK, trials::run);
+            peak = (double) well.peak().worst().keysPerSecond() / stage.shape().batchKeys();
+            victim = killBusiest();
+            Peaks peaks = compare(well, searchWithoutControllers(peak));
+            out.accept(peaks.line());
+            results.add(peaks);
+        }
+        Rebuild rebuild = rebuild(victim, BUSY_SHARE * peak);
+        if (!tarn.replicas().equals(replicas)) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "Replicas moved, so the run didn't measure a dead server");
+        }
+        out.accept(rebuild.line());
+        results.add(rebuild);
+        return results;
+    }
+
+    private LocalNode killBusiest() {
+        LocalNode victim = tarn.setBusiestAside();
+        victim.kill();
+        stage.note(victim.name() + " is dead");
+        Uninterruptibles.sleepUninterruptibly(UNTIL_KNOWN_DEAD);
+        return victim;
+    }
+
+    /** They would rebuild the dead server's replicas after 30 s. By now they have moved its leaders, and told the clients. */
+    private RateSearch searchWithoutControllers(double peak) {
+        tarn.controllers().forEach(LocalNode::pause);
+        try {
+            RateSearch search = new RateSearch(BUSY_SHARE * peak, RateSearch.Effort.QUICK, trials::run).alreadyWarm();
+            search.peak();
+            return search;
+        } finally {
+            tarn.controllers().forEach(LocalNode::resume);
+        }
+    }
+
+    private Peaks compare(RateSearch well, RateSearch oneDead) {
+        double generatorBusy = well.peak().usage().busy().getOrDefault("readers", 0.0);
+        return new Peaks(
+                well.peak().worst().keysPerSecond(),
+                oneDead.peak().worst().keysPerSecond(),
+                Math.round(well.lowestFailed() * stage.shape().batchKeys()),
+                Math.round(oneDead.lowestFailed() * stage.shape().batchKeys()),
+                generatorBusy,
+                generatorBusy > BUSY_GENERATOR || well.limitedByVoids() || oneDead.limitedByVoids());
+    }
+
+    /** The server that returns has the generator's background cores too, since one core can't take in what its peers give. */
+    private Rebuild rebuild(LocalNode server, double readsPerSecond) throws IOException {
+        MoreFiles.deleteRecursively(Path.of(server.config().dir(), "replicas"), RecursiveDeleteOption.ALLOW_INSECURE);
+        List<Integer> cpus = new ArrayList<>(stage.cores().background());
+        cpus.add(stage.cores().servers().getLast());
+        server.setOptions(PinnedCluster.FULL_SPEED.pinnedTo(Cores.list(cpus)));
+        long held = tarn.replicas().stream()
+                .filter(line -> line.contains(server.name()))
+                .count();
+        CompletableFuture<Double> seconds = CompletableFuture.supplyAsync(
+                () -> {
+                    tarn.start(server);
+                    await(() -> server.metrics().isPresent() && Meters.sum(server, "tarn_server_base_bytes_total") > 0);
+                    long startNanos = System.nanoTime();
+                    await(() -> Meters.sum(server, "tarn_server_replicas_serving") == held);
+                    return (System.nanoTime() - startNanos) / 1e9;
+                },
+                Thread.ofPlatform().daemon()::start);
+        Trial reads = trials.runUntil(readsPerSecond, seconds);
+        double megabytes = Meters.sum(server, "tarn_server_base_bytes_total") / 1e6;
+        return new Rebuild(
+                Math.round(megabytes),
+                Math.round(megabytes / seconds.join()),
+                Math.round(fromLog(server) / 1e6),
+                reads.worst().p99Ms(),
+                reads.windows().stream().mapToLong(window -> window.failedReads()).sum());
+    }
+
+    private static double fromLog(LocalNode server) {
+        return Meters.sum(server, "tarn_server_base_bytes_total", "source=\"log");
+    }
+
+    private static void await(BooleanSupplier condition) {
+        if (!Poll.until(PATIENCE, condition)) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The server did not get its replicas back");
         }
     }
 }

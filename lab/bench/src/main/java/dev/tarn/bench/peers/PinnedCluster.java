@@ -2,6 +2,7 @@ package dev.tarn.bench.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import com.google.common.io.Closer;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.client.TarnClient;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
     /** The nodes of a crowded cluster, or of one with a single region, otherwise run without the optimising compiler. */
-    private static final NodeOptions FULL_SPEED = new NodeOptions(List.of(), List.of("env", "-u", "TARN_CROWDED"));
+    static final NodeOptions FULL_SPEED = new NodeOptions(List.of(), List.of("env", "-u", "TARN_CROWDED"));
 
     private final Closer clientParts = Closer.create();
     private final Cores cores;
@@ -94,6 +95,11 @@ final class PinnedCluster implements AutoCloseable {
                 "peers",
                 clients,
                 measured);
+    }
+
+    /** Doesn't wait until it is ready. */
+    void start(LocalNode node) {
+        cluster.start(List.of(node), Duration.ZERO);
     }
 
     List<LocalNode> measured() {

@@ -75,6 +75,12 @@ final class RateSearch {
         rate = startRate / (1 << (WARMUP_TRIALS - 1));
     }
 
+    RateSearch alreadyWarm() {
+        length = Length.SHORT;
+        rate = startRate;
+        return this;
+    }
+
     boolean done() {
         return effort == Effort.FULL ? length == Length.WHOLE && isNarrow() : best != null;
     }

@@ -12,21 +12,29 @@ import java.util.List;
 final class ScoreTarget extends OwnValuesTarget {
     static final int DIMENSIONS = 256;
 
+    /** Among many servers, a key must cost a server far more than the generator. */
+    private static final int WIDE_DIMENSIONS = 3584;
+
+    private static final int PARTITIONS_PER_SERVER = 4;
     private static final double TOLERANCE = 1e-4;
 
     private final RecordCorpus records;
     private final List<? extends Reader> readers;
     private final double[] scores;
+    private final double tolerance;
 
     /** Creates and fills the dataset. */
-    ScoreTarget(TarnTarget tarn, Workload workload) {
+    ScoreTarget(TarnTarget tarn, Shape shape, Workload workload) {
         super(tarn);
-        records = new RecordCorpus(workload.valueBytes().max(), DIMENSIONS, workload.seed());
-        records.load(tarn, workload.keys(), false);
+        boolean many = shape.has(Shape.Trait.MANY_SERVERS);
+        records = new RecordCorpus(workload.valueBytes().max(), many ? WIDE_DIMENSIONS : DIMENSIONS, workload.seed());
+        records.load(tarn, workload.keys(), many ? PARTITIONS_PER_SERVER * shape.servers() : 0, false);
         float[] query = records.embedding(-1);
+        // A sum of floats errs in proportion to its length.
+        tolerance = TOLERANCE * query.length / DIMENSIONS;
         readers = tarn.readers(new View.Score("embedding", View.Metric.DOT, query));
         scores = new double[workload.keys()];
-        Arrays.setAll(scores, number -> dot(records.embedding(number), query));
+        Arrays.parallelSetAll(scores, number -> dot(records.embedding(number), query));
     }
 
     @Override
@@ -44,7 +52,7 @@ final class ScoreTarget extends OwnValuesTarget {
         for (int i = 0; i < numbers.length; i++) {
             byte[] score = answer.values().get(i);
             if (score == null
-                    || !(Math.abs(ByteBuffer.wrap(score).getFloat() - scores[(int) numbers[i]]) < TOLERANCE)) {
+                    || !(Math.abs(ByteBuffer.wrap(score).getFloat() - scores[(int) numbers[i]]) < tolerance)) {
                 return false;
             }
         }

@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import dev.tarn.protocol.config.Role;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
@@ -42,7 +43,7 @@ final class TarnContender implements Contender {
         tarn = cluster.startWithClients(clients, shape.connectionsOfEach(clients), threads);
         progress.accept("Tarn is up");
         if (shape.has(Shape.Trait.SCORES)) {
-            target = new ScoreTarget(tarn, workload);
+            target = new ScoreTarget(tarn, shape, workload);
         } else {
             tarn.create(workload.partitions());
             // From the third push on, as on any night but the first two, one takes over a retired version's files.
@@ -74,9 +75,14 @@ final class TarnContender implements Contender {
         return busiest;
     }
 
-    /** Starts the nodes that are down, and returns once the controller has them back. */
-    void restart() {
-        var _ = cluster.start();
+    void start(LocalNode node) {
+        cluster.start(node);
+    }
+
+    List<LocalNode> controllers() {
+        return cluster.support().stream()
+                .filter(node -> node.config().role() == Role.CONTROLLER)
+                .toList();
     }
 
     /** The servers that should hold each partition. */

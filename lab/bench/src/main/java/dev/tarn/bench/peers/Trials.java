@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import java.util.ArrayList;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
@@ -87,10 +88,7 @@ final class Trials {
     /** Runs the step to its end, and describes it. The store's first step follows a warm-up. */
     String run(Step step, Path scratch) throws IOException {
         double readsPerSecond = shape.readsPerSecond((double) step.keysPerSecond());
-        if (!warm) {
-            warm = true;
-            WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
-        }
+        warmUpFor(readsPerSecond);
         if (!step.profile()) {
             List<Trial> trials = step.run(rate -> onServersCores(
                     new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, () -> {})));
@@ -103,6 +101,26 @@ final class Trials {
             return describeFully(trial) + "\n"
                     + profile.describe(jvms, step.seconds(), readsPerSecond * shape.batchKeys());
         }
+    }
+
+    void warmUpFor(double readsPerSecond) {
+        if (!warm) {
+            warm = true;
+            WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
+        }
+    }
+
+    /** Whole windows, however slow they are, until something has ended. The servers keep their cores in between. */
+    Trial runUntil(double readsPerSecond, Future<?> end) {
+        takeCores();
+        List<WindowReport> windows = new ArrayList<>();
+        do {
+            Trial trial = measure(new Plan(workload.at(readsPerSecond, Load.WINDOW_SECONDS), false, false, () -> {}));
+            progress.accept(describe(trial));
+            trial.requireRightAnswers();
+            windows.addAll(trial.windows());
+        } while (!end.isDone());
+        return new Trial(windows);
     }
 
     private String describeFully(Trial trial) {
