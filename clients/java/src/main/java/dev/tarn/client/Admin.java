@@ -374,6 +374,14 @@ public final class Admin {
     }
 
     /**
+     * Has each region that would scatter a new dataset of this size do so with this one, by ordinary moves. Completes before
+     * those, and {@link Dataset#getScatteringInList} names the regions that haven't finished.
+     */
+    public CompletableFuture<Dataset> scatter(String dataset) {
+        return change(dataset, Command.newBuilder().setScatter(Nothing.getDefaultInstance()));
+    }
+
+    /**
      * Doubles a dataset's partitions, once or more, under traffic. Completes once reads go to the new ones, and fails with
      * OUTCOME_UNKNOWN if that takes longer than the timeout. Until then, asking for the present count calls it off.
      */

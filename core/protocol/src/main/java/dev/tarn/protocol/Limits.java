@@ -58,6 +58,12 @@ public final class Limits {
      */
     public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
 
+    /**
+     * If this variable is "true", controllers place every dataset in slices, as release 0.5.0 did. It is off since a dead server
+     * then puts half as much load again on two others, so turn it on only to compare. See journal/scattered-placement.md.
+     */
+    public static final String ONLY_SLICES = "TARN_ONLY_SLICES";
+
     private Limits() {}
 
     public static void checkKey(byte[] key) {

@@ -142,6 +142,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     ROLL_BACK_FROM,
                     SET_QUOTA,
                     SET_REPLICAS,
+                    SCATTER,
                     GROW_TO,
                     SET_SETTINGS,
                     SETTLE_LEDGER,

@@ -43,7 +43,8 @@ final class SimController extends SimNode {
                         log,
                         Runnable::run,
                         new SimpleMeterRegistry()),
-                RebuildBudget.DEFAULT);
+                RebuildBudget.DEFAULT,
+                world.spread);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.client.TarnClient;
+import dev.tarn.controller.plan.Spread;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -45,6 +46,9 @@ final class World implements AutoCloseable {
     private final List<SimProcess> processes = new ArrayList<>();
     private final Path dir;
 
+    /** Of the controllers that start from now on. */
+    Spread spread;
+
     /** Whether most pushes are compressed. */
     boolean compressing;
 
@@ -52,6 +56,7 @@ final class World implements AutoCloseable {
         this.scheduler = scheduler;
         this.random = random;
         this.shape = shape;
+        spread = shape.spread();
         dir = temporaryDirectory();
         truth = new Truth(scheduler, shape, history);
         streams = new StreamAudit(scheduler, shape.sizes());

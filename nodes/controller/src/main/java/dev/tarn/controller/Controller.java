@@ -2,6 +2,7 @@ package dev.tarn.controller;
 
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.controller.plan.Spread;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.PositionedAdmin;
@@ -65,6 +66,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final InstantSource wallClock;
     private final LogAdmin admin;
     private final RebuildBudget budget;
+    private final Spread spread;
     private final MeterRegistry meters;
     private final DatasetMeters datasetMeters;
     private final ControlLog log;
@@ -108,11 +110,17 @@ public final class Controller implements CallHandler, AutoCloseable {
     }
 
     private Controller(
-            ClusterConfig cluster, NodeConfig node, Environment given, RebuildBudget budget, Witnesses witnesses) {
+            ClusterConfig cluster,
+            NodeConfig node,
+            Environment given,
+            RebuildBudget budget,
+            Spread spread,
+            Witnesses witnesses) {
         Environment environment = given.positionedBy(this::controlState);
         this.cluster = cluster;
         this.node = node;
         this.budget = budget;
+        this.spread = spread;
         notedOffset = witnesses.lastSeen().getNextOffset();
         loop = environment.loop();
         admin = environment.admin();
@@ -142,8 +150,8 @@ public final class Controller implements CallHandler, AutoCloseable {
     }
 
     public static Controller start(
-            ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
-        return start(cluster, node, environment, budget, Witnesses.NONE);
+            ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget, Spread spread) {
+        return start(cluster, node, environment, budget, spread, Witnesses.NONE);
     }
 
     public static Controller start(
@@ -151,8 +159,9 @@ public final class Controller implements CallHandler, AutoCloseable {
             NodeConfig node,
             Environment environment,
             RebuildBudget budget,
+            Spread spread,
             Witnesses witnesses) {
-        Controller controller = new Controller(cluster, node, environment, budget, witnesses);
+        Controller controller = new Controller(cluster, node, environment, budget, spread, witnesses);
         new ControllerMeters(controller, node.region(), environment.meters()).register();
         controller.log.relay().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
         controller.loop.execute(controller.log::start);
@@ -364,6 +373,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                         log,
                         new Janitor(term, loop, log, admin, auditor, marker, new LedgerKeeper(term, erasures)),
                         budget,
+                        spread,
                         servers);
             } else if (States.upgraded(state())) {
                 // The control log may need more copies in sync than it has. Only a controller with a term would see

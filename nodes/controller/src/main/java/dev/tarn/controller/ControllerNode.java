@@ -1,6 +1,7 @@
 package dev.tarn.controller;
 
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.controller.plan.Spread;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.net.NettyTransport;
@@ -62,6 +63,7 @@ public final class ControllerNode implements RunningNode {
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
                         : RebuildBudget.DEFAULT,
+                Boolean.parseBoolean(System.getenv(Limits.ONLY_SLICES)) ? Spread.SLICES : Spread.DEFAULT,
                 Witnesses.of(note.read(), cluster, transport));
         noting.scheduleWithFixedDelay(
                 () -> controller.position().ifPresent(note::write), NOTE_MS, NOTE_MS, TimeUnit.MILLISECONDS);

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import com.google.common.collect.Iterables;
 import dev.tarn.controller.plan.Planner;
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.controller.plan.Spread;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -57,6 +58,7 @@ final class RegionManager {
     private final Loop loop;
     private final ControlLog log;
     private final RebuildBudget budget;
+    private final Spread spread;
     private final List<String> expectedServers;
     private final Membership membership;
     private final ReplicaWatch replicas;
@@ -84,11 +86,18 @@ final class RegionManager {
     private int heartbeatsInFlight;
 
     RegionManager(
-            Term term, Loop loop, ControlLog log, Janitor janitor, RebuildBudget budget, List<String> expectedServers) {
+            Term term,
+            Loop loop,
+            ControlLog log,
+            Janitor janitor,
+            RebuildBudget budget,
+            Spread spread,
+            List<String> expectedServers) {
         this.term = term;
         this.loop = loop;
         this.log = log;
         this.budget = budget;
+        this.spread = spread;
         this.expectedServers = expectedServers;
         startedMs = loop.nowMs();
         nextHeartbeatMs = startedMs;
@@ -307,7 +316,7 @@ final class RegionManager {
                 .filter(dataset -> !returning && (!starting || dataset.containsPlacements(term.region())))
                 .toList();
         RebuildBudget allowed = outage == Membership.Outage.SMALL ? budget : RebuildBudget.NONE;
-        List<Place> places = Planner.plan(term.region(), membership.hosts(), datasets, replicas, allowed);
+        List<Place> places = Planner.plan(term.region(), membership.hosts(), datasets, replicas, allowed, spread);
         for (Plan plan : PlanRecords.split(places)) {
             nextPlanMs += plan.getSerializedSize() / PLAN_BYTES_PER_MS;
             appends.add(term.decide(Decision.newBuilder().setPlan(plan)));

@@ -2,6 +2,7 @@ package dev.tarn.controller;
 
 import com.google.common.reflect.Reflection;
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.controller.plan.Spread;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
@@ -227,6 +228,7 @@ final class FakeCluster implements Transport {
                         config.node(name),
                         environment,
                         RebuildBudget.DEFAULT,
+                        Spread.DEFAULT,
                         Witnesses.of(lastSeen, config, this)));
     }
 

@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.server.work.FairExecutor;
 import dev.tarn.log.PositionedLog;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -41,6 +40,7 @@ import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.space.ServerRemains;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;

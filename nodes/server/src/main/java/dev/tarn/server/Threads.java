@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import java.lang.management.ThreadMXBean;
 import com.google.common.io.Closer;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.Log;
@@ -19,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.Executor;

@@ -2,9 +2,9 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tarn.server.work.FairExecutor;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FairExecutorTest {

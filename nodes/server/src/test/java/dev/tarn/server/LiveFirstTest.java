@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.ReplicaReport;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import com.google.protobuf.ByteString;
 
 /** H1420. Server a leads five partitions and b four more, and each has a steady stream. */
 class LiveFirstTest {
@@ -67,7 +67,9 @@ class LiveFirstTest {
         rig.loop.runFor(20_000);
 
         assertThat(c.logBytes()).isEqualTo(before);
-        assertThat(c.report().getReplicasList()).extracting(ReplicaReport::getState).containsOnly("following");
+        assertThat(c.report().getReplicasList())
+                .extracting(ReplicaReport::getState)
+                .containsOnly("following");
         assertThat(c.replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
     }
 
@@ -104,6 +106,9 @@ class LiveFirstTest {
     }
 
     private static double budget(TestServer server) {
-        return server.meters.get("tarn.server.budget.in.bytes.per.second").gauge().value();
+        return server.meters
+                .get("tarn.server.budget.in.bytes.per.second")
+                .gauge()
+                .value();
     }
 }

@@ -119,7 +119,8 @@ class RebuildTest {
         assertThat(b.text(2, PUSHED)).hasSize(1 << 20);
         assertThat(neighbours).allMatch(peer -> peer.chunksOfBasesSent > 0);
         int abroad = rig.server("w").chunksOfBasesSent;
-        int atHome = neighbours.stream().mapToInt(peer -> peer.chunksOfBasesSent).sum();
+        int atHome =
+                neighbours.stream().mapToInt(peer -> peer.chunksOfBasesSent).sum();
         if (suffering) {
             assertThat(abroad).isGreaterThan(atHome / 2);
         } else {

@@ -75,6 +75,7 @@ public final class FormatGate {
                 Optional.of("A feed's run number")
                         .filter(unused -> command.getPutFeed().getAfter().hasRun());
             case BEGIN_RESTORE -> Optional.of("A restore");
+            case SCATTER -> Optional.of("Scattering a dataset");
             default -> Optional.empty();
         };
     }

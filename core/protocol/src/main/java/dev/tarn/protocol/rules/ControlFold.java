@@ -255,6 +255,7 @@ public final class ControlFold {
             }
             case LOSS_MARKED -> Generations.begin(state, dataset, command);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
+            case SCATTER -> DatasetRules.scatter(dataset);
             case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());

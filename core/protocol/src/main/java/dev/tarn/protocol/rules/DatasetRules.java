@@ -20,6 +20,7 @@ import dev.tarn.protocol.control.States;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** The fold's rules for a dataset's life, schemas and placement. */
@@ -179,6 +180,11 @@ public final class DatasetRules {
         dataset.getSpecBuilder().setReplicas(replicas);
     }
 
+    static void scatter(Dataset.Builder dataset) {
+        dataset.clearScatteringIn()
+                .addAllScatteringIn(new TreeSet<>(dataset.getPlacementsMap().keySet()));
+    }
+
     static void acceptLoss(ClusterState.Builder state, Dataset.Builder dataset) {
         States.requireUpgraded(state, "Accepting a loss");
         if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
@@ -210,9 +216,14 @@ public final class DatasetRules {
                 .addAllPartitions(before.subList(0, kept))
                 .addAllPartitions(Collections.nCopies(partitions - kept, Placement.getDefaultInstance()));
         place.getPartitionsMap().forEach(placed::setPartitions);
-        state.putDatasets(
-                place.getDataset(),
-                dataset.toBuilder().putPlacements(region, placed.build()).build());
+        Dataset.Builder after = dataset.toBuilder().putPlacements(region, placed.build());
+        if (place.getScattered()) {
+            after.clearScatteringIn()
+                    .addAllScatteringIn(dataset.getScatteringInList().stream()
+                            .filter(other -> !other.equals(region))
+                            .toList());
+        }
+        state.putDatasets(place.getDataset(), after.build());
     }
 
     /** Settles the race between a record that names a new topic, and a controller that takes it for abandoned. */

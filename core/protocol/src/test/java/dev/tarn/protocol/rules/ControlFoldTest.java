@@ -20,6 +20,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.PinCut;
+import dev.tarn.proto.Place;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.SealPush;
@@ -27,6 +28,7 @@ import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
 import java.util.List;
@@ -67,6 +69,24 @@ class ControlFoldTest {
         assertThat(dataset().getVersionsList()).extracting(Version::getPushId).containsExactly(2L, 3L);
         assertThat(dataset().getTrimList()).containsExactly(20L, 20L);
         assertThatThrownBy(() -> run(begin(4, 299, 40))).hasMessageContaining("before version 2");
+    }
+
+    @Test
+    void eachRegionEndsItsOwnScatteringWhichNeedsTheNewestFormat() {
+        Place.Builder place = Place.newBuilder().setDataset("people").setDatasetId(7);
+        ClusterState.Builder placed = state.toBuilder();
+        REGIONS.forEach(region -> DatasetRules.place(placed, region, place.build()));
+        state = placed.build();
+        Command.Builder scatter = command().setScatter(NOTHING);
+        assertThatThrownBy(() -> FormatGate.requireUnderstood(ControlFold.EMPTY, scatter.build()))
+                .hasMessageContaining("needs control format 6");
+
+        run(scatter);
+        ClusterState.Builder after = state.toBuilder();
+        DatasetRules.place(after, "west", place.build());
+        DatasetRules.place(after, "east", place.setScattered(true).build());
+
+        assertThat(after.getDatasetsOrThrow("people").getScatteringInList()).containsExactly("central", "west");
     }
 
     @ParameterizedTest

@@ -69,7 +69,11 @@ public final class LostServer {
 
     /** @param rebuildP99Ms of the worst window of reads beside it */
     public record Rebuild(
-            long rebuildMb, long rebuildMbPerSecond, long rebuildMbFromLog, double rebuildP99Ms, long rebuildFailedReads) {
+            long rebuildMb,
+            long rebuildMbPerSecond,
+            long rebuildMbFromLog,
+            double rebuildP99Ms,
+            long rebuildFailedReads) {
         String line() {
             return String.format(
                     Locale.ROOT,
@@ -194,7 +198,9 @@ public final class LostServer {
                 Math.round(megabytes / seconds.join()),
                 Math.round(fromLog(server) / 1e6),
                 reads.worst().p99Ms(),
-                reads.windows().stream().mapToLong(window -> window.failedReads()).sum());
+                reads.windows().stream()
+                        .mapToLong(window -> window.failedReads())
+                        .sum());
     }
 
     private static double fromLog(LocalNode server) {

@@ -2,7 +2,6 @@ package dev.tarn.bench.peers;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import com.google.common.io.Closer;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.client.TarnClient;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

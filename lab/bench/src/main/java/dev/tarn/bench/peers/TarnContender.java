@@ -1,12 +1,12 @@
 package dev.tarn.bench.peers;
 
-import dev.tarn.protocol.config.Role;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package dev.tarn.bench.peers;
 
-import java.util.ArrayList;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
@@ -10,6 +9,7 @@ import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;

@@ -58,6 +58,10 @@ class AdminCommandsIT {
         assertThat(cluster.tarn("dataset", "replicas", "rain")).hasToString("{\"replicas\":3}");
         assertThat(cluster.tarn("dataset", "replicas", "rain", "4")).hasToString("{\"replicas\":4}");
         assertFails("3 to 21 replicas", "dataset", "replicas", "rain", "2");
+        assertThat(cluster.tarn("dataset", "scatter", "rain")
+                        .at("/west/neighbours")
+                        .asInt())
+                .isEqualTo(3);
         assertFails("rain is in use: it takes streamed writes", "dataset", "delete", "rain");
         cluster.tarn("dataset", "delete", "rain", "--confirm");
         assertThat(cluster.tarn("dataset", "list").findValuesAsText("name")).doesNotContain("rain");

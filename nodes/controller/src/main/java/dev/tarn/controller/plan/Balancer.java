@@ -1,10 +1,16 @@
 package dev.tarn.controller.plan;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Moves sound replicas of one dataset: out of a shared zone, and from the fullest servers to the emptiest. */
 final class Balancer {
@@ -43,6 +49,7 @@ final class Balancer {
                     .forEach(node ->
                             held.computeIfAbsent(node, _ -> new ArrayList<>()).add(line));
         }
+        Set<Node> sorted = new HashSet<>();
         Node lightest = layout.lightest();
         while (lightest != null && !held.isEmpty() && !admission.full()) {
             Node emptiest = lightest;
@@ -51,12 +58,26 @@ final class Balancer {
             if (fullest.isEmpty()) {
                 return;
             }
+            if (sorted.add(fullest.get())) {
+                held.computeIfPresent(fullest.get(), (_, lines) -> strayFirst(lines));
+            }
             switch (shed(fullest.get(), held.getOrDefault(fullest.get(), List.of()), emptiest)) {
                 case MOVED -> lightest = layout.lightest();
                 case STUCK -> held.remove(fullest.get());
                 case LATER -> held.clear();
             }
         }
+    }
+
+    /** Those first whose servers have fewest others in common, so that slices and blocks stay whole, or become so again. */
+    private static List<Line> strayFirst(List<Line> lines) {
+        return lines.stream()
+                .collect(groupingBy(line -> Set.copyOf(line.goal), LinkedHashMap::new, toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingInt(List::size))
+                .flatMap(List::stream)
+                .toList();
     }
 
     private enum Result {
@@ -70,7 +91,7 @@ final class Balancer {
         Line bestLine = null;
         Node bestTarget = null;
         boolean bestSettled = false;
-        for (Line line : layout.strayFirst(lines, from)) {
+        for (Line line : lines) {
             Node to = line.goal.contains(from) ? layout.betterTarget(line, from) : null;
             if (to == null || !layout.worthCopying(from, to)) {
                 continue;

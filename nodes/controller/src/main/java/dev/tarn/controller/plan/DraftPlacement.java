@@ -1,13 +1,11 @@
 package dev.tarn.controller.plan;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +25,6 @@ final class DraftPlacement {
      */
     private static final int FEWEST_SLICES = 2;
 
-    /** Keeps planning quick where a server has thousands of partitions. */
-    private static final int LINES_COMPARED = 64;
-
     /** How far a server's share of a dataset with more than three replicas may be from the mean. */
     private static final double SLACK = 0.15;
 
@@ -37,8 +32,13 @@ final class DraftPlacement {
     /** How many replicas each partition should have. */
     final int copies;
 
+    /** Whether an operator has asked for it to be scattered, and whether this run has found that done. */
+    boolean scattering;
+
+    boolean scattered;
+
     final List<Line> lines = new ArrayList<>();
-    private final List<Node> targets;
+    final List<Node> targets;
     private final int[] replicas;
     /** For each server, the others, once for each partition that they share. Counted when first needed. */
     private @Nullable Map<Node, Multiset<Node>> partners;
@@ -89,23 +89,9 @@ final class DraftPlacement {
         return partners.computeIfAbsent(node, _ -> HashMultiset.create());
     }
 
-    /** How many partitions the node shares with each of the line's other servers, summed. */
-    private int kinship(Line line, Node node) {
-        int shared = 0;
-        for (Node mate : line.goal) {
-            shared += mate.equals(node) ? 0 : partnersOf(mate).count(node);
-        }
-        return shared;
-    }
-
-    /** The lines of a server, with those first that fit its slice worst. */
-    Iterable<Line> strayFirst(List<Line> held, Node node) {
-        return Iterables.concat(
-                held.stream()
-                        .limit(LINES_COMPARED)
-                        .sorted(Comparator.comparingInt(line -> kinship(line, node)))
-                        .toList(),
-                Iterables.skip(held, LINES_COMPARED));
+    /** How many partitions both servers are to hold. */
+    int shared(Node one, Node other) {
+        return partnersOf(one).count(other);
     }
 
     /**

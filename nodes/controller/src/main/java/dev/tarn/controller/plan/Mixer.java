@@ -157,29 +157,18 @@ final class Mixer {
         }
     }
 
-    /** Half a trade would be undone for the sake of balance, so each pair of copies starts together. */
     private void trade(Seat one, Seat other) {
         for (int i = 0; i < Math.min(lines(one).size(), lines(other).size()); i++) {
             Line mine = lines(one).get(i);
             Line theirs = lines(other).get(i);
-            if (!(mine.isNew() && theirs.isNew()) && !admission.admitsBoth(mine, other.node, theirs, one.node)) {
+            if (!admission.admitsTrade(mine, other.node, theirs, one.node)) {
                 break;
             }
-            replace(mine, one.node, other.node);
-            replace(theirs, other.node, one.node);
+            admission.trade(mine, one.node, other.node);
+            admission.trade(theirs, other.node, one.node);
         }
         busy.addAll(one.machines());
         busy.addAll(other.machines());
-    }
-
-    private void replace(Line line, Node from, Node to) {
-        layout.move(line, from, to);
-        if (line.isNew()) {
-            line.replicas.set(line.replicas.indexOf(from), to);
-        } else {
-            admission.start(line, to);
-            line.leaving = from;
-        }
     }
 
     private List<Line> lines(Seat seat) {

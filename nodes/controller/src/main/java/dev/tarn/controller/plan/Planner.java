@@ -32,12 +32,14 @@ public final class Planner {
     private final List<Node> targets = new ArrayList<>();
     private final List<DraftPlacement> layouts = new ArrayList<>();
     private final RebuildAdmission admission;
+    private final Spread spread;
     /** Whether there are several machines, and some have several servers. */
     private final boolean mixed;
 
     private record Copy(Line line, Node target) {}
 
-    private Planner(List<PlannedServer> hosts, Readiness readiness, RebuildBudget budget) {
+    private Planner(List<PlannedServer> hosts, Readiness readiness, RebuildBudget budget, Spread spread) {
+        this.spread = spread;
         admission = new RebuildAdmission(budget);
         // In the order of their names, a machine's servers would all share their slices with the same two machines,
         // which would each get half its load when it dies.
@@ -83,8 +85,9 @@ public final class Planner {
             List<PlannedServer> hosts,
             Collection<Dataset> datasets,
             Readiness readiness,
-            RebuildBudget budget) {
-        Planner planner = new Planner(hosts, readiness, budget);
+            RebuildBudget budget,
+            Spread spread) {
+        Planner planner = new Planner(hosts, readiness, budget, spread);
         datasets.stream()
                 .sorted(Comparator.comparing(dataset -> dataset.getSpec().getName()))
                 .forEach(dataset -> planner.load(region, dataset, readiness));
@@ -93,7 +96,7 @@ public final class Planner {
         planner.chooseLeaders();
         return planner.layouts.stream()
                 .map(Planner::changes)
-                .filter(place -> place.getPartitionsCount() > 0)
+                .filter(place -> place.getPartitionsCount() > 0 || place.getScattered())
                 .toList();
     }
 
@@ -106,6 +109,7 @@ public final class Planner {
 
     private void load(String region, Dataset dataset, Readiness readiness) {
         DraftPlacement layout = new DraftPlacement(dataset, nodes.size(), targets);
+        layout.scattering = dataset.getScatteringInList().contains(region);
         for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             Line line = new Line(layout, partition, States.placement(dataset, region, partition), nodes, readiness);
             line.finishRebuilds();
@@ -170,8 +174,25 @@ public final class Planner {
                 balancer.evenOut();
             }
         }
+        layouts.forEach(this::scatter);
         if (mixed) {
-            layouts.stream().filter(DraftPlacement::sliced).forEach(this::mix);
+            layouts.stream()
+                    .filter(layout -> layout.sliced() && !layout.scattering)
+                    .forEach(this::mix);
+        }
+    }
+
+    /** Partitions are scattered when they are new, or when an operator asks. So a region that changes size moves nothing for it. */
+    private void scatter(DraftPlacement layout) {
+        int ways = spread.ways(targets.size(), layout.lines.size(), layout.copies);
+        List<Line> fresh = layout.lines.stream().filter(Line::isNew).toList();
+        if (ways > 1 && !fresh.isEmpty()) {
+            new Scatterer(layout, admission, ways, fresh).scatter();
+        } else if (layout.scattering && !admission.full()) {
+            // A region that is small only while servers are away has not finished.
+            layout.scattered = ways > 1
+                    ? new Scatterer(layout, admission, ways, layout.lines).scatter()
+                    : layout.lines.stream().allMatch(Line::settled);
         }
     }
 
@@ -195,7 +216,8 @@ public final class Planner {
     private static Place changes(DraftPlacement layout) {
         Place.Builder place = Place.newBuilder()
                 .setDataset(layout.dataset.getSpec().getName())
-                .setDatasetId(layout.dataset.getId());
+                .setDatasetId(layout.dataset.getId())
+                .setScattered(layout.scattered);
         for (Line line : layout.lines) {
             Placement after = line.after();
             if (!after.equals(line.before)) {

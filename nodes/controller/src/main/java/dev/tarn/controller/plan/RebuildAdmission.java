@@ -37,11 +37,24 @@ final class RebuildAdmission {
         return admitted;
     }
 
-    boolean admitsBoth(Line line, Node target, Line otherLine, Node otherTarget) {
-        return running < budget.perRegion() - 1 && hasRoom(line, target) && hasRoom(otherLine, otherTarget);
+    /** Half a trade would be undone for the sake of balance, so its two copies start together. New partitions need none. */
+    boolean admitsTrade(Line line, Node target, Line otherLine, Node otherTarget) {
+        return (line.isNew() && otherLine.isNew())
+                || (running < budget.perRegion() - 1 && hasRoom(line, target) && hasRoom(otherLine, otherTarget));
     }
 
-    void start(Line line, Node target) {
+    /** Makes one half of an admitted trade. */
+    void trade(Line line, Node from, Node to) {
+        line.layout.move(line, from, to);
+        if (line.isNew()) {
+            line.replicas.set(line.replicas.indexOf(from), to);
+        } else {
+            start(line, to);
+            line.leaving = from;
+        }
+    }
+
+    private void start(Line line, Node target) {
         line.joining.add(target);
         count(line, target);
     }

@@ -26,6 +26,7 @@ final class PlannedRegion implements Readiness {
     final Set<String> notServing = new HashSet<>();
     final Set<String> strained = new HashSet<>();
     RebuildBudget budget = RebuildBudget.DEFAULT;
+    Spread spread = Spread.SLICES;
     boolean rebuildsFinish = true;
     boolean fresh = true;
     int copies;
@@ -59,6 +60,15 @@ final class PlannedRegion implements Readiness {
                 .build());
     }
 
+    void askToScatter() {
+        datasets.replaceAll(
+                (_, dataset) -> dataset.toBuilder().addScatteringIn(REGION).build());
+    }
+
+    boolean scattering() {
+        return datasets.values().stream().anyMatch(dataset -> dataset.getScatteringInCount() > 0);
+    }
+
     void set(String name, PlannedServer.Status status, boolean drained) {
         hosts.put(
                 name,
@@ -67,7 +77,7 @@ final class PlannedRegion implements Readiness {
     }
 
     List<Place> plan() {
-        return Planner.plan(REGION, List.copyOf(hosts.values()), datasets.values(), this, budget);
+        return Planner.plan(REGION, List.copyOf(hosts.values()), datasets.values(), this, budget, spread);
     }
 
     boolean step() {
@@ -99,9 +109,8 @@ final class PlannedRegion implements Readiness {
             }
             placed.addPartitions(after);
         }
-        datasets.put(
-                place.getDataset(),
-                dataset.toBuilder().putPlacements(REGION, placed.build()).build());
+        Dataset.Builder after = dataset.toBuilder().putPlacements(REGION, placed.build());
+        datasets.put(place.getDataset(), (place.getScattered() ? after.clearScatteringIn() : after).build());
     }
 
     private void check(Placement before, Placement after, int wanted) {

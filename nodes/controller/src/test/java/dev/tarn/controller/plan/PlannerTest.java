@@ -525,7 +525,7 @@ class PlannerTest {
         assertThat(places).allMatch(place -> place.getSerializedSize() < Limits.LOG_RECORD_BYTES);
     }
 
-    private static void assertZonesApart(PlannedRegion region) {
+    static void assertZonesApart(PlannedRegion region) {
         long zones = region.hosts.values().stream()
                 .filter(host -> host.status() == PlannedServer.Status.UP && !host.drained())
                 .map(PlannedServer::zone)

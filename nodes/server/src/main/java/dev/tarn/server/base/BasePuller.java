@@ -1,9 +1,5 @@
 package dev.tarn.server.base;
 
-import dev.tarn.proto.Reply;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import java.util.Objects;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
@@ -13,6 +9,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
@@ -34,10 +31,13 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamStore;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,7 +194,9 @@ final class BasePuller {
                     addHolders(atHome);
                     // With none at home, the base crosses to this region only for its first replica.
                     boolean abroad = atHome.isEmpty()
-                            ? !replica.peers().inRegion().contains(source().peer().orElse(""))
+                            ? !replica.peers()
+                                    .inRegion()
+                                    .contains(source().peer().orElse(""))
                             : atHome.stream().allMatch(peer -> peer.reply().getBusy());
                     if (abroad) {
                         reading.when(rule.holdersAbroad(pushId), this::addHolders, _ -> {});

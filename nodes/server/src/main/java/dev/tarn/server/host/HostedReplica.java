@@ -1,7 +1,5 @@
 package dev.tarn.server.host;
 
-import dev.tarn.server.replication.Timing;
-import dev.tarn.server.work.Backlog;
 import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
@@ -24,8 +22,10 @@ import dev.tarn.server.replication.LossCheck;
 import dev.tarn.server.replication.RecordScreen;
 import dev.tarn.server.replication.StreamPuller;
 import dev.tarn.server.replication.StreamWriter;
+import dev.tarn.server.replication.Timing;
 import dev.tarn.server.source.PeerAddresses;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Backlog;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
 import dev.tarn.store.stream.StreamStore;

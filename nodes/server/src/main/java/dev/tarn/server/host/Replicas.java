@@ -1,6 +1,5 @@
 package dev.tarn.server.host;
 
-import dev.tarn.server.base.DonorSpeeds;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
@@ -8,13 +7,13 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.base.DonorSpeeds;
 import dev.tarn.server.base.ReplyArrays;
 import dev.tarn.server.base.SpareBases;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.replication.LeaderLinks;
 import dev.tarn.server.replication.RecentChunks;
-import dev.tarn.server.replication.Timing;
 import dev.tarn.server.rows.RowCursor;
 import dev.tarn.server.scan.RowScans;
 import dev.tarn.server.space.Room;

@@ -200,7 +200,9 @@ public final class ReplicationServer {
                             reply(BaseReply.newBuilder().setTo(base.position()).build()));
         }
         return copy(
-                fetch.getEndangered() ? Budget.Use.ENDANGERED : fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
+                fetch.getEndangered()
+                        ? Budget.Use.ENDANGERED
+                        : fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
                 fetch.getDatasetId(),
                 fetch.getEmbedded(),
                 () -> replica.jobs()

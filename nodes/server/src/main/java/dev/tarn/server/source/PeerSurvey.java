@@ -77,8 +77,9 @@ public final class PeerSurvey {
 
     /** All whose answers pass, in the order given. */
     CompletableFuture<List<Answer>> all(List<String> peers, Predicate<Answer> test) {
-        List<CompletableFuture<Optional<Answer>>> answers =
-                peers.stream().map(peer -> asked.computeIfAbsent(peer, this::ask)).toList();
+        List<CompletableFuture<Optional<Answer>>> answers = peers.stream()
+                .map(peer -> asked.computeIfAbsent(peer, this::ask))
+                .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> answers.stream()
                         .flatMap(answer -> answer.resultNow().filter(test).stream())

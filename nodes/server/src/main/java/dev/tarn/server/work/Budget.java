@@ -1,6 +1,5 @@
 package dev.tarn.server.work;
 
-import org.jspecify.annotations.Nullable;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the steps of bulk copies in one direction: a few at a time, at a byte rate that falls while reads or the
@@ -104,7 +104,8 @@ public final class Budget {
             timer.cancel();
             usesSinceAdjusted.add(use);
             return turn.thenCompose(_ -> step.get())
-                    .whenCompleteAsync((value, failure) -> ended(use, failure == null ? bytes.applyAsLong(value) : 0), loop);
+                    .whenCompleteAsync(
+                            (value, failure) -> ended(use, failure == null ? bytes.applyAsLong(value) : 0), loop);
         });
         queue.add(datasetId, admit);
         admitNext();

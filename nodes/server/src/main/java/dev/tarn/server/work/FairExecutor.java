@@ -1,8 +1,8 @@
 package dev.tarn.server.work;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. */
 public final class FairExecutor implements Executor {

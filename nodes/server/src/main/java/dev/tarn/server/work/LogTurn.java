@@ -1,9 +1,9 @@
 package dev.tarn.server.work;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**

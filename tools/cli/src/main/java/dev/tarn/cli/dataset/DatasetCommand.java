@@ -44,6 +44,7 @@ import picocli.CommandLine.Parameters;
             SetCommand.class,
             DatasetCommand.SetQuota.class,
             DatasetCommand.Replicas.class,
+            ScatterCommand.class,
             GrowCommand.class,
             AcceptLossCommand.class,
             DefinitionsCommand.Save.class,

@@ -113,7 +113,7 @@ public final class SizeCommand extends Subcommand {
                         .formatted(partitions, nodes));
     }
 
-    /** At its peak a server has its share of a lost region's reads, and of a lost neighbour's. */
+    /** At its peak a server has its share of a lost region's reads, and of a lost zone's. */
     private ObjectNode server(double version, long count, double streamedKeys) {
         double share = (double) replicas / count;
         double peak = WITH_A_REGION_LOST * reads / count * replicas / (replicas - 1);
