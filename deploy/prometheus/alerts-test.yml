@@ -61,3 +61,13 @@ tests:
       - expr: count by (dataset) (ALERTS{alertname="TarnPushMissed", alertstate="firing"})
         eval_time: 123h
         exp_samples: [{labels: '{dataset="missed"}', value: 1}]
+  - name: A feed that falls behind or stops is reported, and one that keeps up is not
+    interval: 1m
+    input_series:
+      - {series: 'tarn_ingest_behind_seconds{dataset="stuck", topic="t"}', values: 5+60x15}
+      - {series: 'tarn_ingest_behind_seconds{dataset="busy", topic="t"}', values: 12x15}
+      - {series: 'up{job="tarn-feeds", dataset="stopped"}', values: 1 0x14}
+    promql_expr_test:
+      - expr: count by (dataset) (ALERTS{alertname=~"TarnFeed.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{dataset="stuck"}', value: 1}, {labels: '{dataset="stopped"}', value: 1}]

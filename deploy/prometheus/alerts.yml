@@ -265,6 +265,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has no room for what {{ $value }} replicas have to store."
           runbook: docs/runbook/servers.md#servers-are-out-of-room
+      - alert: TarnFeedBehind
+        expr: max by (dataset, topic) (tarn_ingest_behind_seconds) > 300
+        for: 5m
+        labels: {promise: fresh, severity: page}
+        annotations:
+          summary: "{{ $labels.dataset }} is {{ $value | humanizeDuration }} behind the topic {{ $labels.topic }}."
+          runbook: docs/runbook/other-alerts.md#a-feed-is-behind
+      - alert: TarnFeedDown
+        expr: up{job="tarn-feeds"} == 0
+        for: 5m
+        labels: {promise: fresh, severity: page}
+        annotations:
+          summary: "The `tarn ingest` at {{ $labels.instance }} doesn't answer. If it has stopped, its last line says why."
+          runbook: docs/runbook/other-alerts.md#a-feed-is-behind
 
   - name: tarn-converged
     rules:

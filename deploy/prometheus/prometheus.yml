@@ -10,3 +10,7 @@ scrape_configs:
     tls_config: {ca_file: ca.pem, cert_file: prometheus.pem, key_file: prometheus.pem}
     file_sd_configs:
       - files: [targets.json]
+  - job_name: tarn-feeds
+    # List the address that each `tarn ingest` was given as --metrics.
+    static_configs:
+      - targets: []

@@ -44,10 +44,19 @@ final class DatasetCensus {
         return vitals;
     }
 
+    private static List<HotKey> hottest(Map<ByteString, Double> rates) {
+        return rates.entrySet().stream()
+                .sorted(Map.Entry.<ByteString, Double>comparingByValue().reversed())
+                .limit(LISTED_KEYS)
+                .map(key -> HotKey.newBuilder().setKey(key.getKey()).setPerSecond(key.getValue()).build())
+                .toList();
+    }
+
     private static final class Sum {
         private final DatasetVitals.Builder vitals = DatasetVitals.newBuilder();
         private final double[] requests = new double[LatencyBuckets.COUNT];
         private final Map<ByteString, Double> hotKeys = new LinkedHashMap<>();
+        private final Map<ByteString, Double> hotWrittenKeys = new LinkedHashMap<>();
         /** By partition, of the serving replica that is furthest, or 0. */
         private final long[] positions;
 
@@ -58,11 +67,13 @@ final class DatasetCensus {
 
         Sum add(DatasetTraffic traffic) {
             vitals.setKeysPerSecond(vitals.getKeysPerSecond() + traffic.getKeysPerSecond())
-                    .setBytesPerSecond(vitals.getBytesPerSecond() + traffic.getBytesPerSecond());
+                    .setBytesPerSecond(vitals.getBytesPerSecond() + traffic.getBytesPerSecond())
+.setWritesPerSecond(vitals.getWritesPerSecond() + traffic.getWritesPerSecond());
             for (int bucket = 0; bucket < Math.min(requests.length, traffic.getRequestsPerSecondCount()); bucket++) {
                 requests[bucket] += traffic.getRequestsPerSecond(bucket);
             }
-            traffic.getHotKeysList().forEach(key -> hotKeys.merge(key.getKey(), key.getReadsPerSecond(), Double::sum));
+            traffic.getHotKeysList().forEach(key -> hotKeys.merge(key.getKey(), key.getPerSecond(), Double::sum));
+traffic.getHotWrittenKeysList().forEach(key -> hotWrittenKeys.merge(key.getKey(), key.getPerSecond(), Double::sum));
             return this;
         }
 
@@ -83,12 +94,7 @@ final class DatasetCensus {
                     records += Math.max(0, positions[partition] - earlier.positions[partition]);
                 }
             }
-            hotKeys.entrySet().stream()
-                    .sorted(Map.Entry.<ByteString, Double>comparingByValue().reversed())
-                    .limit(LISTED_KEYS)
-                    .forEach(key -> vitals.addHotKeys(
-                            HotKey.newBuilder().setKey(key.getKey()).setReadsPerSecond(key.getValue())));
-            return vitals.setRequestsPerSecond(Arrays.stream(requests).sum())
+return vitals.addAllHotKeys(hottest(hotKeys)).addAllHotWrittenKeys(hottest(hotWrittenKeys)).setRequestsPerSecond(Arrays.stream(requests).sum())
                     .setReadP99Micros(LatencyBuckets.percentileMicros(requests, 0.99))
                     .setStreamRecordsPerSecond(records == 0 ? 0 : records / seconds)
                     .build();

@@ -54,7 +54,8 @@ final class DatasetMeters {
                 "hottest.key.reads.per.second",
                 one -> one.vitals.getHotKeysCount() == 0
                         ? 0
-                        : one.vitals.getHotKeys(0).getReadsPerSecond());
+                        : one.vitals.getHotKeys(0).getPerSecond());
+        add("writes.per.second", one -> one.vitals.getWritesPerSecond());
         add("stream.records.per.second", one -> one.vitals.getStreamRecordsPerSecond());
         add("lag.ms", one -> (double) one.vitals.getLagMs());
         add("disk.bytes", one -> (double) one.vitals.getDiskBytes());

@@ -94,7 +94,7 @@ final class LargeCluster {
                 .setDiskBytes(190_000_000_000_000L)
                 .addHotKeys(HotKey.newBuilder()
                         .setKey(ByteString.copyFromUtf8(MARKUP))
-                        .setReadsPerSecond(9_000)));
+                        .setPerSecond(9_000)));
         report.setRebuildCount(16)
                 .addRebuilds(Rebuild.newBuilder()
                         .setDataset("members")

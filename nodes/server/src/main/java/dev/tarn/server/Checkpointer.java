@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.protocol.rules.DatasetSettings;
 import com.google.common.primitives.Longs;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.BeginPush;
@@ -48,7 +49,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final long DEFAULT_INTERVAL_MS = Duration.ofDays(7).toMillis();
     private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
     private static final long PART_TIMEOUT_MS = Duration.ofHours(1).toMillis();
     private static final long REVIEW_MS = 1_000;
@@ -107,7 +107,7 @@ final class Checkpointer {
         if (!dataset.getStreamed() && !(dataset.hasLedger() && ErasureRules.streamMayHaveKeys(dataset))) {
             return Optional.empty();
         }
-        if (ageMs(state, current) >= intervalMs(dataset)) {
+        if (ageMs(state, current) >= DatasetSettings.checkpointMs(dataset)) {
             return Optional.of(current);
         }
         // Checkpoints and repeats evict nothing, so the way back would hold on to the stream for good.
@@ -115,7 +115,7 @@ final class Checkpointer {
         return dataset.getVersionsList().stream()
                 .filter(_ -> KeptVersions.addsNoRows(dataset, current) || dataset.hasLedger())
                 .filter(earlier -> !KeptVersions.alike(dataset, earlier, current))
-                .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset))
+                .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= DatasetSettings.checkpointMs(dataset))
                 .min(Comparator.comparingLong(Version::getAsOfMs));
     }
 
@@ -129,14 +129,9 @@ final class Checkpointer {
         return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 
-    /** About 2.5 intervals of the stream are kept, and with them the writes of erased keys. */
-    private static long intervalMs(Dataset dataset) {
-        long chosen = dataset.getSpec().getCheckpointMs();
-        return Math.min(chosen > 0 ? chosen : DEFAULT_INTERVAL_MS, ErasureRules.purgeMs(dataset) / 4);
-    }
 
     private static long retryMs(Dataset dataset) {
-        return Math.min(intervalMs(dataset), LONGEST_RETRY_MS);
+        return Math.min(DatasetSettings.checkpointMs(dataset), LONGEST_RETRY_MS);
     }
 
     private void begin(Dataset dataset) {
@@ -163,7 +158,7 @@ final class Checkpointer {
         DatasetSpec spec = dataset.getSpec();
         boolean early = dueByAge(errands.state(), dataset).isEmpty();
         long trailingMs =
-                Math.max(0, logMs - Math.min(intervalMs(dataset) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
+                Math.max(0, logMs - Math.min(DatasetSettings.checkpointMs(dataset) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
                         - spec.getTtlMs();
         long latestMs =
                 Longs.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset), Checkpoints.latestMs(dataset));
@@ -175,7 +170,7 @@ final class Checkpointer {
                 .filter(patch -> patch.getAsOfMs() <= asOfMs)
                 .count();
         if ((!early || covered >= FEWEST_MERGED_EARLY)
-                && asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(dataset) : 1)) {
+                && asOfMs - source.getAsOfMs() >= (earlier ? DatasetSettings.checkpointMs(dataset) : 1)) {
             new Job(dataset, List.of())
                     .run(BeginPush.newBuilder().setTimeMs(asOfMs).setCheckpointOf(source.getNumber()));
         } else {

@@ -1,5 +1,6 @@
 package dev.tarn.status;
 
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -39,18 +40,23 @@ final class TrafficRows {
                 .put("keys_per_second", Math.round(row.vitals.getKeysPerSecond()))
                 .put("bytes_per_second", Math.round(row.vitals.getBytesPerSecond()))
                 .put("read_p99_micros", row.vitals.getReadP99Micros())
+.put("writes_per_second", Math.round(row.vitals.getWritesPerSecond()))
                 .put("stream_records_per_second", Math.round(row.vitals.getStreamRecordsPerSecond()))
                 .put("lag_ms", row.vitals.getLagMs())
                 .put("disk_bytes", row.vitals.getDiskBytes()));
-        ArrayNode hotKeys = json.putArray("hot_keys");
+addHottest(json.putArray("hot_keys"), rows, DatasetVitals::getHotKeysList, "reads_per_second");
+addHottest(json.putArray("hot_written_keys"), rows, DatasetVitals::getHotWrittenKeysList, "writes_per_second");
+}
+
+private static void addHottest(ArrayNode hotKeys, List<Row> rows, Function<DatasetVitals, List<HotKey>> keys, String rate) {
         rows.stream()
-                .flatMap(row -> row.vitals.getHotKeysList().stream().map(key -> new KeyRow(row, key)))
-                .sorted(Comparator.comparingDouble(row -> -row.key.getReadsPerSecond()))
+                .flatMap(row -> keys.apply(row.vitals).stream().map(key -> new KeyRow(row, key)))
+                .sorted(Comparator.comparingDouble(row -> -row.key.getPerSecond()))
                 .limit(LISTED_KEYS)
                 .forEach(row -> row.in
                         .start(hotKeys)
                         .put("key", text(row.in.dataset, row.key.getKey().toByteArray()))
-                        .put("reads_per_second", Math.round(row.key.getReadsPerSecond())));
+                        .put(rate, Math.round(row.key.getPerSecond())));
     }
 
     /** As JSON, so that no character of a key acts on a terminal. A Java client may ask for any bytes. */

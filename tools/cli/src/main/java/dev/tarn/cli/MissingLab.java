@@ -34,7 +34,7 @@ final class MissingLab implements Lab {
         protected void run() throws IOException {
             throw new TarnException(
                     ErrorCode.NOT_FOUND,
-                    "bench, chaos and history are not in this archive. Unpack tarn-lab-" + Tarn.Release.number()
+                    "bench, chaos and history are not in this archive. Unpack tarn-lab-" + Tarn.release()
                             + ".tar.gz and run the tarn in it, or use a checkout");
         }
     }

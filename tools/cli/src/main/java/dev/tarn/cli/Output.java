@@ -15,6 +15,7 @@ import java.util.List;
 
 /** What commands print with. */
 public final class Output {
+    private static final double HOUR_MS = 3_600_000;
     private static final MathContext THREE_DIGITS = new MathContext(3);
     private static final List<String> SIZES = List.of("B", "KB", "MB", "GB", "TB", "PB");
 
@@ -50,6 +51,9 @@ public final class Output {
         }
         if (ms < 1000) {
             return plain(BigDecimal.valueOf(ms)) + " ms";
+        }
+        if (ms >= 2 * HOUR_MS) {
+            return ms < 48 * HOUR_MS ? plain(BigDecimal.valueOf(ms / HOUR_MS)) + " h" : plain(BigDecimal.valueOf(ms / HOUR_MS / 24)) + " d";
         }
         return ms < 600_000 ? plain(BigDecimal.valueOf(ms / 1000)) + " s" : Math.round(ms / 60_000) + " min";
     }

@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -120,13 +121,17 @@ public final class Tarn {
 
     static final class Release implements IVersionProvider {
         @Override
-        public String[] getVersion() throws IOException {
-            return new String[] {"tarn " + number()};
+        public String[] getVersion() {
+            return new String[] {"tarn " + release()};
         }
+    }
 
-        static String number() throws IOException {
-            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8)
-                    .strip();
+    /** This release's number. */
+    public static String release() {
+        try {
+            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

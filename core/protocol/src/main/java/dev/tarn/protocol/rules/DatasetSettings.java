@@ -1,5 +1,7 @@
 package dev.tarn.protocol.rules;
 
+import java.time.Duration;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -8,7 +10,15 @@ import dev.tarn.protocol.control.States;
 
 /** The settings of a dataset that can change after its creation. */
 public final class DatasetSettings {
+    private static final long DEFAULT_CHECKPOINT_MS = Duration.ofDays(7).toMillis();
+
     private DatasetSettings() {}
+
+    /** About 2.5 intervals of the stream are kept, and with them the writes of erased keys. */
+    public static long checkpointMs(DatasetOrBuilder dataset) {
+        long chosen = dataset.getSpec().getCheckpointMs();
+        return Math.min(chosen > 0 ? chosen : DEFAULT_CHECKPOINT_MS, ErasureRules.purgeMs(dataset) / 4);
+    }
 
     public static DatasetSpec.Builder apply(SetSettings given, DatasetSpec.Builder spec) {
         if (given.hasKeep()) {

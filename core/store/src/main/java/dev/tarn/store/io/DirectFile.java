@@ -1,5 +1,8 @@
 package dev.tarn.store.io;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -18,6 +21,9 @@ public final class DirectFile implements AutoCloseable {
     private static final int SECTOR_BYTES = 512;
 
     static final int NONE = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(DirectFile.class);
+    private static final AtomicBoolean WARNED = new AtomicBoolean();
 
     private final Path path;
     private final boolean direct;
@@ -55,14 +61,25 @@ public final class DirectFile implements AutoCloseable {
             if (read >= 0) {
                 return (int) read;
             }
+            noteFailedRead(-read, ((position | target.byteSize() | target.address()) & (BLOCK_BYTES - 1)) == 0);
         }
-        int read = readCached(target, position);
-        if (open != NONE) {
-            // The file is sound, so it was the direct read that the system refused.
-            unsupported = ((position | target.byteSize() | target.address()) & (BLOCK_BYTES - 1)) == 0;
+        return readCached(target, position);
+    }
+
+    /** A passing error, such as EIO or ENOMEM, changes nothing for later reads. */
+    void noteFailedRead(long errno, boolean wholeBlocks) {
+        if (errno == Libc.EINVAL && !wholeBlocks) {
             alignment = BLOCK_BYTES;
+        } else if (Libc.isRefusal(errno)) {
+            giveUp(errno);
         }
-        return read;
+    }
+
+    private void giveUp(long errno) {
+        unsupported = true;
+        if (direct && Libc.LINUX && WARNED.compareAndSet(false, true)) {
+            LOG.warn("The system refuses direct reads of {}, with errno {}. Cold reads of such files go through the page cache, where they can evict the data that should stay in memory", path, errno);
+        }
     }
 
     /** The same through the page cache. */
@@ -83,7 +100,11 @@ public final class DirectFile implements AutoCloseable {
             return NONE;
         }
         if (descriptor == NONE) {
-            descriptor = Math.max(NONE, Libc.openForReads(path, direct));
+int opened = Libc.openForReads(path, direct);
+descriptor = Math.max(NONE, opened);
+if (opened < 0 && Libc.isRefusal(-opened)) {
+giveUp(-opened);
+}
         }
         users += descriptor == NONE ? 0 : 1;
         return descriptor;

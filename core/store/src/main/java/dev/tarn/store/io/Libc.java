@@ -1,5 +1,7 @@
 package dev.tarn.store.io;
 
+import java.lang.foreign.MemoryLayout;
+import java.util.Set;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -62,11 +64,16 @@ public final class Libc {
     /** Without the waits, which would take a write error from the sync that must report it. */
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
-    private static final MethodHandle SYSCALL = link(
-            "syscall",
-            FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
+    static final int EINVAL = 22;
+
+    private static final FunctionDescriptor SYSCALL_SIGNATURE = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle SYSCALL = link("syscall", SYSCALL_SIGNATURE, Linker.Option.firstVariadicArg(1));
+    private static final MethodHandle SYSCALL_WITH_ERRNO = link("syscall", SYSCALL_SIGNATURE, Linker.Option.firstVariadicArg(1), Linker.Option.captureCallState("errno"));
+    private static final long ERRNO_OFFSET = Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+    private static final int ENOSYS = 38;
+    /** With EPERM, EACCES and EOPNOTSUPP. */
+    private static final Set<Integer> REFUSALS = Set.of(EINVAL, ENOSYS, 1, 13, 95);
+
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MALLOC = link("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
@@ -114,6 +121,7 @@ public final class Libc {
         }
     }
 
+    /** A failure gives its errno, negated. */
     static int openForReads(Path file, boolean direct) {
         int flags = direct ? O_DIRECT : 0;
         int descriptor = open(file, flags | O_NOATIME);
@@ -123,7 +131,7 @@ public final class Libc {
     private static int open(Path file, int flags) {
         try (Arena arena = Arena.ofConfined()) {
             long name = arena.allocateFrom(file.toString()).address();
-            return (int) syscall(OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, 0, 0);
+            return (int) syscallWithErrno(OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, 0);
         }
     }
 
@@ -131,8 +139,9 @@ public final class Libc {
         syscall(CLOSE, descriptor, 0, 0, 0, 0);
     }
 
+    /** A failure gives its errno, negated. */
     static long pread(int descriptor, MemorySegment target, long position) {
-        return syscall(PREAD, descriptor, target.address(), target.byteSize(), position, 0);
+        return syscallWithErrno(PREAD, descriptor, target.address(), target.byteSize(), position);
     }
 
     static long ioSetup(int events, MemorySegment context) {
@@ -176,6 +185,24 @@ public final class Libc {
     private static long syscall(long number, long a, long b, long c, long d, long e, long f) {
         try {
             return LINUX ? (long) SYSCALL.invokeExact(number, a, b, c, d, e, f) : -1;
+        } catch (Throwable thrown) {
+            throw new IllegalStateException("System call " + number + " failed", thrown);
+        }
+    }
+
+    /** Whether a failure with this errno will recur, unlike one for lack of memory or descriptors, or of the disk. */
+    static boolean isRefusal(long errno) {
+        return REFUSALS.contains((int) errno);
+    }
+
+    private static long syscallWithErrno(long number, long a, long b, long c, long d) {
+        if (!LINUX) {
+            return -ENOSYS;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+            long result = (long) SYSCALL_WITH_ERRNO.invokeExact(state, number, a, b, c, d, 0L, 0L);
+            return result >= 0 ? result : -state.get(JAVA_INT, ERRNO_OFFSET);
         } catch (Throwable thrown) {
             throw new IllegalStateException("System call " + number + " failed", thrown);
         }

@@ -43,6 +43,8 @@ class MonitoringIT {
             scraped.addAll(
                     metrics(fetch(URI.create("http://" + target.at("/targets/0").asText() + "/metrics"))));
         }
+        // Only `tarn ingest` has this one, as IngestIT shows.
+        scraped.add("tarn_ingest_behind_seconds");
         for (String file :
                 List.of("deploy/prometheus/alerts.yml", "deploy/grafana/tarn.json", "docs/operating/monitoring.md")) {
             assertThat(metrics(Files.readString(Path.of("../..", file))))

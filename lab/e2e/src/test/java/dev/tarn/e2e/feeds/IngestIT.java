@@ -1,5 +1,11 @@
 package dev.tarn.e2e.feeds;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URL;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -100,6 +106,53 @@ class IngestIT {
                         .get("messages")
                         .asInt())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void showsItsBacklogAndItsWritesWhileItUnwrapsChangeEvents() throws Exception {
+        String name = create("ingest-watched");
+        send(name, "{\"id\":1}", change("r", 1, 1));
+        send(name, "{\"id\":2}", change("c", 2, 1));
+        producer.flush();
+        assertThat(cluster.run(ingest(name, "--once")).stderr()).contains("--unwrap debezium");
+        cluster.tarn(ingest(name, "--once", "--unwrap=debezium"));
+        send(name, "{\"id\":1}", "{\"op\":\"d\",\"before\":{\"id\":1,\"n\":0},\"after\":null}".getBytes(UTF_8));
+        send(name, "{\"id\":1}", null);
+        send(name, "{\"id\":2}", change("u", 2, 7));
+        producer.flush();
+        JsonNode stopped = cluster.tarn("feeds", name, "--brokers", brokers).at("/feeds/0");
+        assertThat(stopped.path("backlog").asInt()).isEqualTo(3);
+        assertThat(stopped.path("behind_ms").asLong()).isBetween(1L, PATIENCE.toMillis());
+
+        int port;
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        URL page = URI.create("http://127.0.0.1:" + port + "/metrics").toURL();
+        Process feed = cluster.command(ingest(name, "--unwrap=debezium", "--metrics=" + port))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        try {
+            await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertThat(Resources.toString(page, UTF_8))
+                    .containsPattern("tarn_ingest_backlog_messages\\{.*ingest-watched.*} 0.0")
+                    .containsPattern("tarn_ingest_writes_total\\{.*} 3.0")
+                    .containsPattern("tarn_ingest_behind_seconds\\{.*} \\d\\.")
+                    .containsPattern("tarn_release\\{.*release=\"\\d"));
+            await().atMost(PATIENCE).untilAsserted(() -> {
+                IntStream.range(0, 20).forEach(_ -> send(name, "{\"id\":2}", change("u", 2, 7)));
+                JsonNode status = cluster.tarn("status");
+                assertThat(status.path("hot_written_keys")).anyMatch(row -> row.path("dataset").asText().equals(name) && row.path("key").asText().equals("2"));
+                assertThat(status.path("traffic")).anyMatch(row -> row.path("dataset").asText().equals(name) && row.path("writes_per_second").asInt() > 0);
+            });
+        } finally {
+            feed.destroyForcibly().waitFor();
+        }
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':2,'n':7}");
+    }
+
+    private static byte[] change(String operation, int id, int n) {
+        return "{'op':'%s','before':null,'after':{'id':%d,'n':%d},'source':{}}".formatted(operation, id, n).replace('\'', '"').getBytes(UTF_8);
     }
 
     @Test

@@ -52,11 +52,11 @@ public final class Catalog {
         datasets.values().forEach(view -> view.confirmCurrent(asOfMs));
     }
 
-    /** Of the datasets that were read lately. */
+    /** Of the datasets that were read or written lately. */
     public List<DatasetTraffic> traffic(long nowMs) {
         return datasets.entrySet().stream()
-                .map(entry -> entry.getValue().reads().traffic(entry.getKey(), nowMs))
-                .filter(traffic -> traffic.getKeysPerSecond() > 0)
+                .map(entry -> entry.getValue().writes().addTo(entry.getValue().reads().traffic(entry.getKey(), nowMs), entry.getKey(), nowMs))
+                .filter(traffic -> traffic.getKeysPerSecond() + traffic.getWritesPerSecond() > 0)
                 .toList();
     }
 

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Counts this server's reads of one dataset. Any thread may record; the server's loop asks for the sums. */
 public final class DatasetReads {
-    private static final long WINDOW_MS = 5_000;
+    static final long WINDOW_MS = 5_000;
     private static final long NOT_STARTED = Long.MIN_VALUE;
 
     private final LongAdder keys = new LongAdder();

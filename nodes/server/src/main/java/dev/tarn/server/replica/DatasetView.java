@@ -23,6 +23,7 @@ public final class DatasetView {
     private final long currentVersion;
     private final Set<Long> doubtfulVersions;
     private final DatasetReads reads;
+    private final DatasetWrites writes;
     private final @Nullable Replica[] replicas;
     /** By version, and shared with later views. Only the current version's advances. */
     private final Map<Long, Freshness> knownCurrent = new HashMap<>();
@@ -39,6 +40,7 @@ public final class DatasetView {
     DatasetView(Dataset dataset, Collection<Replica> held, @Nullable DatasetView previous) {
         this.dataset = dataset;
         reads = previous == null ? new DatasetReads() : previous.reads;
+        writes = previous == null ? new DatasetWrites() : previous.writes;
         codec = DatasetCodec.of(dataset);
         placement = KeyPlacement.of(dataset.getSpec(), Partitions.placedDoublings(dataset));
         settled = Partitions.count(dataset);
@@ -81,6 +83,10 @@ public final class DatasetView {
 
     public DatasetReads reads() {
         return reads;
+    }
+
+    public DatasetWrites writes() {
+        return writes;
     }
 
     public DatasetCodec codec() {

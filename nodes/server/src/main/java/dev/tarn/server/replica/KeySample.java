@@ -9,7 +9,7 @@ import dev.tarn.protocol.get.RequestCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A random sample of the keys that were read in one window, of about the same size at any rate. Thread-safe. */
+/** A random sample of the keys that were read, or written, in one window, of about the same size at any rate. Thread-safe. */
 final class KeySample {
     private static final int WANTED = 1_000;
     private static final int BYTES = 64 << 10;
@@ -29,12 +29,21 @@ final class KeySample {
     /** @param seed differs from one request to the next */
     void offer(RequestCodec request, long seed) {
         int step = interval;
-        long first = (((seed * GOLDEN_RATIO) >>> Integer.SIZE) * step) >>> Integer.SIZE;
-        for (long key = first; key < request.count(); key += step) {
+        for (long key = below(step, seed); key < request.count(); key += step) {
             if (!take(request.keyBytes(), request.keyOffset((int) key), request.keyLength((int) key))) {
                 return;
             }
         }
+    }
+
+    void offer(ByteString key, long seed) {
+        if (below(interval, seed) == 0) {
+            take(key.toByteArray(), 0, key.size());
+        }
+    }
+
+    private static long below(int bound, long seed) {
+        return (((seed * GOLDEN_RATIO) >>> Integer.SIZE) * bound) >>> Integer.SIZE;
     }
 
     private synchronized boolean take(byte[] bytes, int offset, int length) {
@@ -69,7 +78,7 @@ final class KeySample {
                 .limit(LISTED)
                 .map(key -> HotKey.newBuilder()
                         .setKey(key.getElement())
-                        .setReadsPerSecond(keysRead / seconds * key.getCount() / hits.size())
+                        .setPerSecond(keysRead / seconds * key.getCount() / hits.size())
                         .build())
                 .toList();
     }

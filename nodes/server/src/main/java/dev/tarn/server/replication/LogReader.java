@@ -1,5 +1,6 @@
 package dev.tarn.server.replication;
 
+import dev.tarn.server.replica.DatasetWrites;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.MarkRecords;
@@ -337,9 +338,10 @@ public final class LogReader {
         RecordScreen screen = replica.screen();
         StreamStore store = replica.stream();
         StreamWriter writer = replica.writer();
+        DatasetWrites counter = view != null && replica.view().caughtUp() ? view.writes() : null;
         Supplier<StreamWriter.Written> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), batch.bytes());
-            StreamWriter.Written written = writer.write(batch.records(), screen, schemasCurrent);
+            StreamWriter.Written written = writer.write(batch.records(), screen, schemasCurrent, counter);
             written.chunks().forEach(chunk -> replica.owner().recentChunks().add(store, chunk, followers));
             return written;
         };

@@ -1,5 +1,6 @@
 package dev.tarn.server.replication;
 
+import dev.tarn.server.replica.DatasetWrites;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -251,7 +252,12 @@ public final class StreamWriter {
     }
 
     /** Turns as many of the records as it can into chunks, and applies those. */
-    synchronized Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent) {
+    Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent) {
+        return write(records, screen, schemasCurrent, null);
+    }
+
+    /** @param counter is shown each write of this replica's keys */
+    synchronized Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent, @Nullable DatasetWrites counter) {
         show();
         List<String> skipped = new ArrayList<>();
         WriteEncoder encoder = new WriteEncoder(screen.dataset());
@@ -280,6 +286,9 @@ public final class StreamWriter {
                 break;
             }
             draft.add(record.get(), logged);
+            if (counter != null && isWrite(record.get()) && keeps(record.get().getKey())) {
+                counter.record(record.get().getKey(), logged.offset());
+            }
             // Carried ids are looked up only in the store.
             if (draft.chunk.size() >= chunkBytes || record.get().getCarriedIdsCount() > 0) {
                 draft.apply(chunks);
@@ -293,6 +302,10 @@ public final class StreamWriter {
     /** Once no job runs any more. */
     public synchronized void close() {
         ids.close();
+    }
+
+    private static boolean isWrite(StreamRecord record) {
+        return !record.hasHeartbeat() && !record.hasErased() && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
     }
 
     private static Optional<StreamRecord> check(
@@ -357,9 +370,7 @@ public final class StreamWriter {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
-            boolean isWrite = !record.hasHeartbeat()
-                    && !record.hasErased()
-                    && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
+boolean isWrite = isWrite(record);
             // The log has the bytes even of a write that doesn't count.
             boolean isErased = isWrite && erased.keepsOut(record.getKey(), logged.offset());
             if (record.getCarriedIdsCount() > 0) {

@@ -1,5 +1,8 @@
 package dev.tarn.server.send;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tarn.store.io.Libc;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and it may read that memory until the peer has received it. For one thread.
  */
 final class SplicePipe implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SplicePipe.class);
+    private static final AtomicBoolean WARNED = new AtomicBoolean();
     private static final int PIPE_BYTES = 1 << 20;
 
     private final FileDescriptor[] ends;
@@ -39,9 +44,16 @@ final class SplicePipe implements AutoCloseable {
                 return pipe;
             }
             pipe.close();
-            return null;
-        } catch (IOException _) {
-            return null;
+            warn("the system refuses vmsplice or splice");
+        } catch (IOException e) {
+            warn(e.toString());
+        }
+        return null;
+    }
+
+    private static void warn(String cause) {
+        if (WARNED.compareAndSet(false, true)) {
+            LOG.warn("Large replies are copied to their sockets, which takes more CPU than splicing them: {}", cause);
         }
     }
 
@@ -68,6 +80,7 @@ final class SplicePipe implements AutoCloseable {
     /** What stayed would go to the next socket. */
     private void empty(long bytes) {
         if (Libc.splice(ends[0].intValue(), discard.intValue(), bytes) != bytes) {
+warn("a pipe could not be emptied");
             close();
         }
     }

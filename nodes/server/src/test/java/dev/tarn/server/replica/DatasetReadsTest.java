@@ -42,7 +42,7 @@ class DatasetReadsTest {
             assertThat(LatencyBuckets.percentileMicros(requests, 0.99)).isBetween(2_000L, 4_200L);
             assertThat(traffic.getHotKeysList()).singleElement().satisfies(key -> {
                 assertThat(key.getKey().toStringUtf8()).isEqualTo(hot);
-                assertThat(key.getReadsPerSecond()).isCloseTo(4_000, withinPercentage(30));
+                assertThat(key.getPerSecond()).isCloseTo(4_000, withinPercentage(30));
             });
         }
         assertThat(reads.traffic(1, 20_000).getHotKeysList()).isEmpty();

@@ -1,5 +1,9 @@
 package dev.tarn.cli.dataset;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.rules.DatasetSettings;
+import dev.tarn.protocol.rules.ErasureRules;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.AdminCommand;
@@ -28,16 +32,14 @@ final class SetCommand extends AdminCommand {
     @Override
     protected void run(Admin admin) {
         SetSettings change = flags.given(name);
-        var summary = DatasetRows.summary(await(
-                change.equals(SetSettings.getDefaultInstance())
-                        ? admin.describe(name)
-                        : admin.setSettings(name, change)));
-        print(
-                summary,
-                new Listing("settings", "name", "keep", "checkpoint_ms", "retire_after_ms", "purge_within_ms", "home")
-                        .addAll(List.of(
-                                summary.hasNonNull("checkpoint_ms")
-                                        ? summary
-                                        : summary.deepCopy().put("checkpoint_ms", "default"))));
+Dataset dataset = await(change.equals(SetSettings.getDefaultInstance()) ? admin.describe(name) : admin.setSettings(name, change));
+ObjectNode summary = DatasetRows.summary(dataset);
+ObjectNode inForce = summary.deepCopy()
+ .put("checkpoint_ms", DatasetSettings.checkpointMs(dataset))
+ .put("purge_within_ms", ErasureRules.purgeMs(dataset));
+if (dataset.getSpec().getTtlMs() == 0) {
+inForce.remove("ttl_ms");
+}
+print(summary, new Listing("settings", "name", "keep", "checkpoint_ms", "retire_after_ms", "purge_within_ms", "ttl_ms", "home").addAll(List.of(inForce)));
     }
 }

@@ -1,5 +1,8 @@
 package dev.tarn.cli.node;
 
+import com.google.common.net.HostAndPort;
+import dev.tarn.cli.Tarn;
+import io.micrometer.core.instrument.Tags;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -33,8 +36,8 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a node's /metrics, /live and /ready. It starts before the node, which isn't ready until it says so. */
-final class MonitoringServer implements Closeable {
+/** Serves /metrics, /live and /ready for a node or a feed. It starts first, and isn't ready until its owner says so. */
+public final class MonitoringServer implements Closeable {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final JvmGcMetrics collections = new JvmGcMetrics();
     private final @Nullable MonitoringTls tls;
@@ -42,19 +45,25 @@ final class MonitoringServer implements Closeable {
     private volatile BooleanSupplier ready = () -> false;
 
     MonitoringServer(NodeConfig node, @Nullable SecurityConfig security) {
-        tls = security == null ? null : new MonitoringTls(Keyring.of(security));
-        http = bind(node, tls);
-        registry.config().commonTags("node", node.name(), "role", node.role().toString(), "region", node.region());
-        collections.bindTo(registry);
-        new JvmMemoryMetrics().bindTo(registry);
-        new ProcessorMetrics().bindTo(registry);
-        new FileDescriptorMetrics().bindTo(registry);
-        new UptimeMetrics().bindTo(registry);
+        this(HostAndPort.fromParts(node.listen(), node.metricsPort()), Tags.of("node", node.name(), "role", node.role().toString(), "region", node.region()), security);
         if (node.role() == Role.LOG || node.role() == Role.SERVER) {
             File dir = new File(node.dir());
             Gauge.builder("tarn.disk.free.bytes", dir::getUsableSpace).register(registry);
             Gauge.builder("tarn.disk.size.bytes", dir::getTotalSpace).register(registry);
         }
+    }
+
+    /** @param labels of every series */
+    public MonitoringServer(HostAndPort address, Tags labels, @Nullable SecurityConfig security) {
+        tls = security == null ? null : new MonitoringTls(Keyring.of(security));
+        http = bind(address, tls);
+        registry.config().commonTags(labels);
+        collections.bindTo(registry);
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+Gauge.builder("tarn.release", () -> 1).tag("release", Tarn.release()).register(registry);
         Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
         if (tls != null) {
             Gauge.builder("tarn.certificate.expiry", tls::expirySeconds)
@@ -67,11 +76,11 @@ final class MonitoringServer implements Closeable {
         http.start();
     }
 
-    MeterRegistry registry() {
+    public MeterRegistry registry() {
         return registry;
     }
 
-    void setReadiness(BooleanSupplier ready) {
+    public void setReadiness(BooleanSupplier ready) {
         this.ready = ready;
     }
 
@@ -81,13 +90,13 @@ final class MonitoringServer implements Closeable {
         collections.close();
     }
 
-    private static HttpServer bind(NodeConfig node, @Nullable MonitoringTls tls) {
+    private static HttpServer bind(HostAndPort where, @Nullable MonitoringTls tls) {
         // The JDK's server takes its limits only from these, and by default has none.
         System.setProperty("jdk.httpserver.maxConnections", String.valueOf(ConnectionLimit.withinDescriptors(256, 16)));
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
         System.setProperty("sun.net.httpserver.maxRspTime", "30");
         try {
-            InetSocketAddress address = new InetSocketAddress(node.listen(), node.metricsPort());
+            InetSocketAddress address = new InetSocketAddress(where.getHost(), where.getPort());
             if (tls == null) {
                 return HttpServer.create(address, 0);
             }
@@ -97,8 +106,7 @@ final class MonitoringServer implements Closeable {
         } catch (IOException e) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
-                    node.name() + " can't listen on " + node.listen() + ":" + node.metricsPort() + ": "
-                            + e.getMessage(),
+                    "Can't listen on " + where + " for monitoring: " + e.getMessage(),
                     e);
         }
     }

@@ -1,5 +1,9 @@
 package dev.tarn.cli.write;
 
+import dev.tarn.input.kafka.FeedLag;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -30,14 +34,27 @@ public final class FeedsCommand extends Subcommand {
     @Nullable
     String forget;
 
+    @Option(names = "--brokers", paramLabel = "HOST:PORT[,...]", description = "Ask this Kafka cluster how far each topic's feed is behind.")
+    @Nullable
+    String brokers;
+
+    @Option(names = "--consumer-config", paramLabel = "FILE", description = "As it was given to `tarn ingest`.")
+    @Nullable
+    Path consumerConfig;
+
     @Override
-    protected void run() {
+    protected void run() throws IOException {
+        if (brokers == null && consumerConfig != null) {
+            throw wrongUsage("--consumer-config goes with --brokers");
+        }
+        Map<String, String> kafka = brokers == null ? null : KafkaSettings.of(brokers, consumerConfig);
         try (TarnClient client = connect()) {
             if (forget != null) {
                 forget(client, forget);
             }
-            Listing feeds = new Listing("feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost");
-            for (Feed feed : await(client.admin().describe(name)).getFeedsList()) {
+            Listing feeds = new Listing("feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "backlog", "behind_ms");
+Dataset dataset = await(client.admin().describe(name));
+for (Feed feed : dataset.getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
                     ObjectNode row = Output.object()
                             .put("name", feed.getName())
@@ -48,11 +65,19 @@ public final class FeedsCommand extends Subcommand {
                             .put("unfinished", feed.getUnfinished())
                             .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
+if (kafka != null) {
+FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
+}
                     feeds.add(row);
                 }
             }
             print(feeds.document(), feeds);
         }
+    }
+
+    private static void show(FeedLag lag, ObjectNode row) {
+        row.put("backlog", lag.messages());
+        lag.caughtUpMs().ifPresent(time -> row.put("behind_ms", lag.messages() == 0 ? 0 : Math.max(0, System.currentTimeMillis() - time)));
     }
 
     private void forget(TarnClient client, String feedName) {

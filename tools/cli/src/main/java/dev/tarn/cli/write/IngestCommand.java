@@ -1,5 +1,8 @@
 package dev.tarn.cli.write;
 
+import com.google.common.net.HostAndPort;
+import dev.tarn.cli.node.MonitoringServer;
+import io.micrometer.core.instrument.Tags;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -111,11 +114,23 @@ public final class IngestCommand extends Subcommand {
                     + " but a dataset with --order-by stops at it.")
     Ingest.@Nullable Tombstones tombstones;
 
+    @Option(names = "--unwrap", paramLabel = "debezium", description = "Values are Debezium's change events. Save their rows and deletes.")
+    @Nullable
+    Envelope unwrap;
+
+    @Option(names = "--metrics", paramLabel = "[HOST:]PORT", description = "Serve /metrics here, without TLS. The default host is 127.0.0.1.")
+    @Nullable
+    String metrics;
+
     @Mixin
     ConfirmFlag confirm;
 
     @Mixin
     WriteFlags writes;
+
+    enum Envelope {
+DEBEZIUM
+}
 
     static final class Offsets implements ITypeConverter<Ingest.Switch> {
         @Override
@@ -141,7 +156,7 @@ public final class IngestCommand extends Subcommand {
         if (urls == null && avro.isEmpty() && keys == Ingest.KeyFormat.AVRO) {
             throw wrongUsage("--keys avro needs --schema-registry or --avro");
         }
-        Map<String, String> settings = consumerSettings();
+        Map<String, String> settings = KafkaSettings.of(brokers, consumerConfig);
         Ingest.Options options = new Ingest.Options(
                 topic,
                 settings,
@@ -155,8 +170,7 @@ public final class IngestCommand extends Subcommand {
                 skipBad,
                 ignoreUnknown,
                 once,
-                fromBeginning,
-                confirm.checks());
+fromBeginning, confirm.checks(), unwrap != null);
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
         // Stopping between batches spares the next run sending the last one again.
@@ -164,22 +178,33 @@ public final class IngestCommand extends Subcommand {
             stop.set(true);
             var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);
         }));
-        try (TarnClient client = connect()) {
+        try (MonitoringServer monitoring = monitoring(); TarnClient client = connect()) {
             Ingest ingest = new Ingest(client, name, options);
             note("Feeding " + name + " from " + topic + ".");
-            report(ingest.run(stop::get));
+if (monitoring != null) {
+monitoring.setReadiness(() -> !stop.get());
+}
+            report(ingest.run(stop::get, monitoring == null ? null : monitoring.registry()));
         } finally {
             stopped.countDown();
         }
     }
 
-    private Map<String, String> consumerSettings() throws IOException {
-        Properties settings = new Properties();
-        if (consumerConfig != null) {
-            settings.load(new StringReader(TextFile.read(consumerConfig)));
+    private @Nullable MonitoringServer monitoring() {
+        String given = metrics;
+        if (given == null) {
+            return null;
         }
-        settings.setProperty("bootstrap.servers", brokers);
-        return Maps.fromProperties(settings);
+        HostAndPort address;
+        try {
+            address = HostAndPort.fromString(given.contains(":") ? given : "127.0.0.1:" + given);
+        } catch (IllegalArgumentException e) {
+            address = null;
+        }
+        if (address == null || !address.hasPort() || address.getHost().isEmpty()) {
+            throw wrongUsage("--metrics takes a port, or a host and a port, such as 0.0.0.0:7500");
+        }
+        return new MonitoringServer(address, Tags.of("role", "ingest", "dataset", name, "topic", topic), null);
     }
 
     private void report(Ingest.Counts counts) {

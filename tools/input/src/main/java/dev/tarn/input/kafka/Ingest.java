@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
@@ -64,6 +65,7 @@ public final class Ingest {
      * @param consumer Kafka's settings, {@code bootstrap.servers} among them
      * @param avroSchemas those that the values may have; none for JSON
      * @param registry null unless the values name their schemas in it
+     * @param debezium whether the values are Debezium's change events
      * @param keys null to learn it from the messages
      * @param tombstones null if the user hasn't said
      * @param grownAt in their order
@@ -87,7 +89,8 @@ public final class Ingest {
             boolean ignoreUnknown,
             boolean once,
             boolean fromBeginning,
-            Confirmed confirmed) {}
+            Confirmed confirmed,
+ boolean debezium) {}
 
     /** Messages read, of which some were skipped, and writes saved.  */
     public record Counts(long messages, long skipped, long writes) {}
@@ -96,24 +99,43 @@ public final class Ingest {
     private final Dataset dataset;
     private final TarnClient client;
     private final SchemaPlan schemas;
-    private final String defaultGroup;
+    private @Nullable FeedMeters meters;
     private long writes;
 
     public Ingest(TarnClient client, String name, Options options) {
         dataset = await(client.admin().describe(name));
+        if (options.debezium) {
+ requireUnwrappable(dataset, options);
+}
         // An unfit schema is refused now. A fit one is registered only with a message that it can write.
         var _ = Screen.plan(dataset, options.rules, options.avroSchemas);
         this.options = options;
-        // With the id in the group's name, a dataset that is made again starts from the topic's beginning.
-        defaultGroup = "tarn-" + name + "-" + Long.toHexString(dataset.getId());
         this.client = client;
         schemas = new SchemaPlan(dataset, Map.of());
     }
 
+    /** With the id in the group's name, a dataset that is made again starts from the topic's beginning. */
+    static String defaultGroup(Dataset dataset) {
+        return "tarn-" + dataset.getSpec().getName() + "-" + Long.toHexString(dataset.getId());
+    }
+
+    private static void requireUnwrappable(Dataset dataset, Options options) {
+        WriteRules rules = options.rules;
+        if (dataset.getSpec().getKeyColumnsCount() == 0 || !dataset.getSpec().getOrderBy().isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "--unwrap needs a dataset of records without --order-by, since a"
+                    + " delete's event may have nothing but its key. The topic has each key's changes in their order");
+        }
+        if (rules.merges() || rules.id() != null || rules.mode() == WriteRules.Mode.DELETE || !options.avroSchemas.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "--unwrap doesn't go with --add, --append, --id, --delete or --avro");
+        }
+    }
+
     /** Returns when told to stop, between two batches. */
-    public Counts run(BooleanSupplier stop) {
-        try (SourceTopic topic = new SourceTopic(options.topic, defaultGroup, options.consumer);
-                Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
+    public Counts run(BooleanSupplier stop, @Nullable MeterRegistry metrics) {
+        try (SourceTopic topic = new SourceTopic(options.topic, defaultGroup(dataset), options.consumer);
+                Consumer<byte[], byte[]> consumer = topic.newConsumer();
+                FeedMeters opened = metrics == null ? null : new FeedMeters(metrics, topic::lag)) {
+            meters = opened;
             List<TopicPartition> partitions = topic.partitions(consumer);
             try (DatasetSink sink = new DatasetSink(client, schemas, topic, options)) {
                 List<Long> replayFrom = options.replayFrom;
@@ -164,6 +186,9 @@ public final class Ingest {
                         endsMs = nowMs;
                     }
                     feed.step(ends, endsMs);
+if (meters != null) {
+meters.show(sink.counts(writes + feed.writes()));
+}
                     if (options.once && feed.hasSaved(ends)) {
                         sink.requireCurrent();
                         break;

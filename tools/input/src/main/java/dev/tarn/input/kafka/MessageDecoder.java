@@ -41,6 +41,7 @@ final class MessageDecoder {
     private final MessageKeys keys;
     private final Neighbours neighbours;
     private final FlagCheck flag;
+    private final boolean debezium;
     private RowWrites writes;
     private boolean lookedAround;
 
@@ -51,9 +52,11 @@ final class MessageDecoder {
             List<Schema> avroSchemas,
             @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keyFormat,
+boolean debezium,
             Neighbours neighbours) {
         this.writes = writes;
         this.flag = flag;
+this.debezium = debezium;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.VALUE);
         this.keys = new MessageKeys(keyFormat, registry, avro != null);
@@ -149,14 +152,14 @@ final class MessageDecoder {
     }
 
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
-        if (message.value() == null) {
-            return List.of(writes.tombstone(messageKey(message), Instant.ofEpochMilli(message.timestamp())));
-        }
-        if (codec().isBytes()) {
+        if (message.value() != null && codec().isBytes()) {
             Limits.checkValue(message.value());
             return List.of(writes.put(messageKey(message), message.value()));
         }
-        Row row = parse(message);
+        Row row = rowOf(message).orElse(null);
+        if (row == null) {
+            return List.of(writes.tombstone(messageKey(message), Instant.ofEpochMilli(message.timestamp())));
+        }
         flag.note(row);
         if (flag.isInDoubt()) {
             neighbours.accept(message, other -> {
@@ -216,6 +219,18 @@ final class MessageDecoder {
     }
 
     private Row parse(ConsumerRecord<byte[], byte[]> message) {
+        return rowOf(message).orElseThrow(() -> new TarnException(ErrorCode.INVALID, "the message has no row"));
+    }
+
+    /** Empty for a delete. */
+    private Optional<Row> rowOf(ConsumerRecord<byte[], byte[]> message) {
+        if (message.value() == null) {
+            return Optional.empty();
+        }
+        return debezium ? ChangeEvents.rowAfter(parseValue(message)) : Optional.of(parseValue(message));
+    }
+
+    private Row parseValue(ConsumerRecord<byte[], byte[]> message) {
         byte[] value = message.value();
         if (registered != null) {
             return new Row.Avro(registered.readRow(message));

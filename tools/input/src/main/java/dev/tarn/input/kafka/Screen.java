@@ -89,6 +89,7 @@ final class Screen {
                 options.avroSchemas(),
                 options.registry(),
                 options.keys(),
+options.debezium(),
                 neighbours);
         badRuns = new BadRuns(
                 neighbours,
@@ -195,8 +196,8 @@ final class Screen {
             stopUnless(
                     Check.EMPTY_ROWS,
                     message,
-                    "the value is an envelope with the fields " + show(known) + ", and no row. Have its producer unwrap"
-                            + " it, as Debezium's ExtractNewRecordState or Kafka Connect's schemas.enable=false does. If"
+                    "the value is an envelope with the fields " + show(known) + ", and no row. For Debezium, add --unwrap debezium. Otherwise have its producer unwrap"
+                            + " it, as Kafka Connect's schemas.enable=false does. If"
                             + " it is a row after all, add ");
         }
     }

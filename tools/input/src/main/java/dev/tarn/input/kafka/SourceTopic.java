@@ -1,5 +1,8 @@
 package dev.tarn.input.kafka;
 
+import java.util.Locale;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -132,6 +135,25 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
         return offsets(first(currentPartitions()), OffsetSpec.latest());
     }
 
+    /** Any thread may ask. */
+    FeedLag lag() {
+        List<TopicPartition> sources = first(currentPartitions());
+        // What an open transaction holds back is no backlog.
+        IsolationLevel level = IsolationLevel.valueOf(
+                String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG)).strip().toUpperCase(Locale.ROOT));
+        long askedMs = System.currentTimeMillis();
+        return FeedLag.of(
+                topic,
+                offsets(sources, OffsetSpec.earliest()),
+                offsets(sources, OffsetSpec.latest(), level),
+                offsets(String.valueOf(settings.get(ConsumerConfig.GROUP_ID_CONFIG))),
+                askedMs);
+    }
+
+    boolean exists() {
+        return ask(admin.listTopics().names()).contains(topic);
+    }
+
     /** The groups that have offsets in the topic, of those with such names that this user may see. */
     List<String> groups(Pattern names) {
         return ask(admin.listGroups().valid()).stream()
@@ -224,7 +246,11 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
     }
 
     private List<Long> offsets(List<TopicPartition> sources, OffsetSpec which) {
-        var found = ask(admin.listOffsets(Maps.toMap(sources, _ -> which)).all());
+        return offsets(sources, which, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private List<Long> offsets(List<TopicPartition> sources, OffsetSpec which, IsolationLevel level) {
+        var found = ask(admin.listOffsets(Maps.toMap(sources, _ -> which), new ListOffsetsOptions(level)).all());
         return sources.stream()
                 .map(source -> requireNonNull(found.get(source)).offset())
                 .toList();

@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import dev.tarn.push.write.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,13 +86,41 @@ class MessageDecoderTest {
         assertThat(rowKey(told, "ann", null)).isEqualTo("ann");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "{'schema':{},'payload':%s}"})
+    void unwrapsChangeEventsAndDeletesByTheMessagesKey(String wrapping) {
+        MessageDecoder unwrapping = decoder(null, true);
+        String key = wrapping.formatted("{'id':'ann'}");
+        Change plain = decoder(null).decode(message(key, ROW)).getFirst();
+        for (String op : List.of("c", "u", "r")) {
+            String event = wrapping.formatted("{'op':'" + op + "','before':{'id':'ann','n':9},'after':" + ROW + "}");
+            assertThat(unwrapping.decode(message(key, event)).getFirst().write().record())
+                    .isEqualTo(plain.write().record());
+        }
+        String delete = wrapping.formatted("{'op':'d','before':{'id':'','n':0},'after':null}");
+        assertThat(unwrapping.decode(message(key, delete)).getFirst().write().record())
+                .isEqualTo(Change.delete(plain.key()).write().record());
+    }
+
+    @Test
+    void noOptionSkipsATruncationOrAPlaceholder() {
+        for (String event : List.of("{'op':'t'}", "{'op':'u','after':{'id':'__debezium_unavailable_value','n':1}}")) {
+            assertThatThrownBy(() -> rowKey(decoder(null, true), "ann", event)).isInstanceOf(OptionNeeded.class);
+        }
+        assertThatThrownBy(() -> rowKey(decoder(null, true), "ann", ROW)).hasMessageContaining("no change event");
+    }
+
     private MessageDecoder decoder(KeyFormat keys) {
+        return decoder(keys, false);
+    }
+
+    private MessageDecoder decoder(KeyFormat keys, boolean debezium) {
         return new MessageDecoder(
                 new RowWrites(DATASET, WriteRules.WHOLE_ROWS),
                 new FlagCheck(DATASET, WriteRules.WHOLE_ROWS, false),
                 List.of(),
                 null,
-                keys,
+                keys, debezium,
                 (_, action) -> neighbours.forEach(action));
     }
 

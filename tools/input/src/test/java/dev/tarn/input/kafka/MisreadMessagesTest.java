@@ -265,7 +265,7 @@ class MisreadMessagesTest implements Screen.Schemas {
                 true,
                 false,
                 false,
-                confirmed);
+                confirmed, false);
 
         Screen screen = new Screen(
                 options,

@@ -121,7 +121,7 @@ function showTraffic() {
     ['Keys read a second', row => count(row.keys_per_second), 'number'],
     ['Read a second', row => bytes(row.bytes_per_second), 'number'],
     ['Read p99', row => row.read_p99_micros ? micros(row.read_p99_micros) : '–', 'number'],
-    ['Stream records a second', row => count(row.stream_records_per_second), 'number'],
+    ['Writes a second', row => count(row.writes_per_second), 'number'],
     ['Lag', row => millis(row.lag_ms), 'number'],
     ['On disks', row => bytes(row.disk_bytes), 'number'],
   ], 'There is no dataset yet.'));
