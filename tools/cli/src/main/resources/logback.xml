@@ -7,6 +7,7 @@
     </encoder>
   </appender>
   <logger name="dev.tarn" level="${TARN_LOG:-INFO}"/>
+  <logger name="dev.tarn.security.Audit" level="INFO"/>
   <!-- Warns many times a second while a peer is down. -->
   <logger name="org.apache.kafka.clients.NetworkClient" level="ERROR"/>
   <root level="${TARN_LIBRARY_LOG:-ERROR}">

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import dev.tarn.security.Audit;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -40,9 +41,11 @@ final class RequestAuthorizer implements CallHandler, GetService {
     @Override
     public CompletableFuture<Reply> handle(Call call) {
         Caller asking = caller();
-        rules.check(asking, call);
         Redaction redaction = new Redaction(asking, rules.datasetNames());
-        CompletableFuture<Reply> reply = calls.handle(call);
+        CompletableFuture<Reply> reply = Audit.ofCall(asking, call, rules.datasetNames(), () -> {
+rules.check(asking, call);
+return calls.handle(call);
+});
         return redaction.hidesNothing() ? reply : reply.thenCompose(whole -> RedactedReplies.of(whole, redaction));
     }
 

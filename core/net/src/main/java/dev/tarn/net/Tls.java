@@ -28,7 +28,7 @@ public final class Tls {
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
 
     private static final LoadingCache<Keys, SslContext> CALLING = contexts(keys -> SslContextBuilder.forClient()
-            .keyManager(keys.own().key(), keys.own().certificate())
+            .keyManager(keys.own().key(), keys.own().chain())
             .endpointIdentificationAlgorithm("HTTPS")
             .protocols(Keys.PROTOCOL));
     private static final LoadingCache<Keys, SslContext> MUTUAL =
@@ -115,7 +115,7 @@ public final class Tls {
     }
 
     private static SslContextBuilder serving(Keys keys) {
-        return SslContextBuilder.forServer(keys.own().key(), keys.own().certificate());
+        return SslContextBuilder.forServer(keys.own().key(), keys.own().chain());
     }
 
     private static LoadingCache<Keys, SslContext> contexts(Function<Keys, SslContextBuilder> builder) {

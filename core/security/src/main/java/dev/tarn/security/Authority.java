@@ -1,5 +1,7 @@
 package dev.tarn.security;
 
+import org.jspecify.annotations.Nullable;
+import javax.security.auth.x500.X500Principal;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
@@ -70,8 +72,15 @@ public final class Authority {
 
     /** Makes what is missing: the authority, the first user, and for each node a certificate with its names and rights. */
     public void init() throws IOException, GeneralSecurityException {
+        init(null);
+    }
+
+    /** @param given the file of a {@link GivenAuthority}, or null to make one */
+    public void init(@Nullable Path given) throws IOException, GeneralSecurityException {
         if (!Files.exists(folder.trusted())) {
-            addAuthority("");
+            addAuthority("", given);
+        } else if (given != null && !folder.authorities().contains(GivenAuthority.read(given).certificate())) {
+            throw new TarnException(ErrorCode.CONFLICT, "The cluster has another authority. Nothing was changed. To move to this one, run: tarn security new-ca --authority " + given);
         }
         if (!Files.exists(folder.access())) {
             issueToUser(Access.NO_USERS, SecurityConfig.FIRST_USER, new User(Rights.ALL, List.of()), USUAL_LIFE);
@@ -138,9 +147,9 @@ public final class Authority {
         }
     }
 
-    /** Makes the authority that signs from now on. The earlier ones are still trusted. */
-    public void newAuthority() throws IOException, GeneralSecurityException {
-        addAuthority(Files.readString(folder.trusted()));
+    /** Makes the authority that signs from now on, or takes the {@link GivenAuthority} in the file. Earlier ones are still trusted. */
+    public void newAuthority(@Nullable Path given) throws IOException, GeneralSecurityException {
+        addAuthority(Files.readString(folder.trusted()), given);
     }
 
     /** Withdraws the earlier authorities, and all of each user's credentials but the newest. */
@@ -163,8 +172,14 @@ public final class Authority {
         SecurityFolder.write(folder.trusted(), Pem.encode(Pem.CERTIFICATE, authority.getEncoded()));
     }
 
-    private void addAuthority(String trusted) throws IOException, GeneralSecurityException {
-        Identity authority = Certificates.authority(cluster.id());
+    private void addAuthority(String trusted, @Nullable Path given) throws IOException, GeneralSecurityException {
+        Identity authority = given == null ? Certificates.authority(cluster.id()) : GivenAuthority.read(given);
+X500Principal name = authority.certificate().getSubjectX500Principal();
+AuthorityName.requireCluster(List.of(authority.certificate()), cluster.id(), String.valueOf(given));
+// A certificate is withdrawn by its issuer's name.
+if (folder.authorities().stream().anyMatch(known -> known.getSubjectX500Principal().equals(name))) {
+throw new TarnException(ErrorCode.CONFLICT, "An authority named " + name + " is trusted already. Nothing was changed. Give each new authority a name of its own");
+}
         SecurityFolder.write(
                 folder.trusted(),
                 trusted + Pem.encode(Pem.CERTIFICATE, authority.certificate().getEncoded()));

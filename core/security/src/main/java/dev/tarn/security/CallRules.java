@@ -27,7 +27,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FETCH_CODING -> checkRead(caller, call.getFetchCoding().getDatasetId());
             case SCAN_ROWS -> check(caller, call.getScanRows());
             case FIND_LEDGER_END -> checkRead(caller, call.getFindLedgerEnd());
-            case ERASE -> check(caller, Right.ADMIN, call.getErase().getDatasetId());
+            // An erasure that a push proposes is a part of a restore.
+case ERASE -> check(caller, call.getErase().getPushId() == 0 ? Right.ERASE : Right.ADMIN, call.getErase().getDatasetId());
             case CHECK_LEDGERS -> {
                 CheckLedgers load = call.getCheckLedgers();
                 check(caller, load.getInheritsCount() > 0 ? Right.ADMIN : Right.WRITE, load.getDatasetId());
@@ -44,7 +45,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FIND_DUPLICATE ->
                 check(caller, Right.WRITE, call.getFindDuplicate().getDatasetId());
             case DESCRIBE_ERASURE ->
-                check(caller, Right.ADMIN, call.getDescribeErasure().getDatasetId());
+                check(caller, Right.ERASE, call.getDescribeErasure().getDatasetId());
             case ASK_MARKS -> {
                 check(caller, Right.WRITE, call.getAskMarks().getDatasetId());
                 if (call.getAskMarks().hasNoteBelow()) {

@@ -1,5 +1,9 @@
 package dev.tarn.security;
 
+import com.google.common.collect.Comparators;
+import java.util.Arrays;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -51,10 +55,10 @@ final class Certificates {
     static Identity authority(String clusterId) throws GeneralSecurityException, IOException {
         KeyPair pair = newKeys();
         X500Principal name = AuthorityName.of(clusterId, randomHex(8));
-        X509v3CertificateBuilder draft = draft(name, name, pair, AUTHORITY_LIFE)
+        X509v3CertificateBuilder draft = draft(name, name, pair, Instant.now().plus(AUTHORITY_LIFE))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        return new Identity(pair.getPrivate(), sign(draft, pair.getPrivate()));
+        return new Identity(pair.getPrivate(), sign(draft, pair.getPrivate()), List.of());
     }
 
     /** With no hosts it is good for calling only, so that a user can't pose as a node. */
@@ -62,13 +66,15 @@ final class Certificates {
             throws GeneralSecurityException, IOException {
         KeyPair pair = newKeys();
         X509Certificate issuer = authority.certificate();
-        X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, life)
+        // It stops working when its authority ends, and the alert on its own end must come before that.
+Instant end = Comparators.min(Instant.now().plus(life), issuer.getNotAfter().toInstant());
+        X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, end)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,
-                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
+                        keyIdOf(issuer));
         List<KeyPurposeId> purposes = new ArrayList<>(List.of(KeyPurposeId.id_kp_clientAuth));
         if (!hosts.isEmpty()) {
             purposes.add(KeyPurposeId.id_kp_serverAuth);
@@ -77,7 +83,17 @@ final class Certificates {
         }
         draft.addExtension(
                 Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
-        return new Identity(pair.getPrivate(), sign(draft, authority.key()));
+List<X509Certificate> issuers = Arrays.stream(authority.chain())
+ .filter(link -> !link.getSubjectX500Principal().equals(link.getIssuerX500Principal())).toList();
+        return new Identity(pair.getPrivate(), sign(draft, authority.key()), issuers);
+    }
+
+    /** OpenSSL finds an issuer by this id, which another tool may have derived in another way. */
+    private static AuthorityKeyIdentifier keyIdOf(X509Certificate issuer) throws GeneralSecurityException {
+        SubjectKeyIdentifier stated = SubjectKeyIdentifier.fromExtensions(new JcaX509CertificateHolder(issuer).getExtensions());
+        return stated != null
+                ? new AuthorityKeyIdentifier(stated.getKeyIdentifier())
+                : new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey());
     }
 
     /** Whether the certificate is good for each of these hosts. */
@@ -100,14 +116,13 @@ final class Certificates {
     }
 
     private static X509v3CertificateBuilder draft(
-            X500Principal issuer, X500Principal subject, KeyPair pair, Duration life)
+            X500Principal issuer, X500Principal subject, KeyPair pair, Instant end)
             throws GeneralSecurityException, IOException {
-        Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(randomHex(16), 16),
-                        Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(life)),
+                        Date.from(Instant.now().minus(CLOCK_SKEW)),
+                        Date.from(end),
                         subject,
                         pair.getPublic())
                 .addExtension(
@@ -118,9 +133,10 @@ final class Certificates {
 
     private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
             throws GeneralSecurityException {
+        String algorithm = key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
         try {
             return new JcaX509CertificateConverter()
-                    .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+                    .getCertificate(draft.build(new JcaContentSignerBuilder(algorithm).build(key)));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }

@@ -28,7 +28,7 @@ public final class Keys {
         this.authorities = authorities;
         this.access = access;
         KeyStore keys = emptyStore();
-        keys.setKeyEntry("own", own.key(), new char[0], new Certificate[] {own.certificate()});
+        keys.setKeyEntry("own", own.key(), new char[0], own.chain());
         keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keyManagers.init(keys, new char[0]);
         KeyStore trusted = emptyStore();

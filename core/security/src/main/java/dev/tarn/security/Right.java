@@ -2,10 +2,11 @@ package dev.tarn.security;
 
 import java.util.Locale;
 
-/** What a user may do to a dataset. ADMIN includes the others; WRITE doesn't include READ. */
+/** What a user may do to a dataset. ADMIN includes the others; no other right includes another. */
 public enum Right {
     READ,
     WRITE,
+    ERASE,
     ADMIN;
 
     @Override

@@ -17,7 +17,7 @@ class RedactionTest {
             .build();
 
     private static ServerReport shown(List<String> read, List<String> write) {
-        return new Redaction(new Caller("user", false, new Rights(read, write, List.of())), id -> "people")
+        return new Redaction(new Caller("user", false, new Rights(read, write, List.of(), List.of())), id -> "people")
                 .apply(REPORT);
     }
 
@@ -26,7 +26,7 @@ class RedactionTest {
         DatasetResult.Builder result = DatasetResult.newBuilder().setDataset("people");
         result.getValuesBuilder().addPushesBuilder().getFailureBuilder().setMessage("a secret row");
         for (String readable : List.of("people", "others")) {
-            Caller caller = new Caller("user", false, new Rights(List.of(readable), List.of(), List.of()));
+            Caller caller = new Caller("user", false, new Rights(List.of(readable), List.of(), List.of(), List.of()));
             assertThat(new Redaction(caller, id -> null).apply(result.build()).equals(result.build()))
                     .isEqualTo(readable.equals("people"));
         }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RightsTest {
     private static final Caller ALICE =
-            new Caller("alice", false, Rights.checked(List.of("ads"), List.of("logs.*"), List.of("own*")));
+            new Caller("alice", false, Rights.checked(List.of("ads"), List.of("logs.*"), List.of("own*"), List.of()));
 
     @ParameterizedTest
     @CsvSource({
@@ -68,7 +68,7 @@ class RightsTest {
 
     @Test
     void aStarEndsAPattern() {
-        assertThatThrownBy(() -> Rights.checked(List.of("*.ads"), List.of(), List.of()))
+        assertThatThrownBy(() -> Rights.checked(List.of("*.ads"), List.of(), List.of(), List.of()))
                 .hasMessageContaining("*.ads");
     }
 

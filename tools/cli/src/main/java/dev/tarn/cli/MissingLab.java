@@ -31,7 +31,7 @@ final class MissingLab implements Lab {
         List<String> ignored = new ArrayList<>();
 
         @Override
-        protected void run() throws IOException {
+        protected void run() {
             throw new TarnException(
                     ErrorCode.NOT_FOUND,
                     "bench, chaos and history are not in this archive. Unpack tarn-lab-" + Tarn.release()

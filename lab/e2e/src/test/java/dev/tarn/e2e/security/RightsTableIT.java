@@ -44,13 +44,14 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class RightsTableIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final List<String> USERS = List.of("admin", "owner", "writer", "reader", "stranger");
+    private static final List<String> USERS = List.of("admin", "owner", "writer", "reader", "eraser", "stranger");
     private static final Map<String, List<String>> ADMITTED = Map.of(
-            "anyone", List.of("node", "admin", "owner", "writer", "reader", "stranger", "nobody"),
-            "user", List.of("node", "admin", "owner", "writer", "reader", "stranger"),
+            "anyone", List.of("node", "admin", "owner", "writer", "reader", "eraser", "stranger", "nobody"),
+            "user", List.of("node", "admin", "owner", "writer", "reader", "eraser", "stranger"),
             "either", List.of("node", "admin", "owner", "writer", "reader"),
             "read", List.of("node", "admin", "owner", "reader"),
             "write", List.of("node", "admin", "owner", "writer"),
+            "erase", List.of("node", "admin", "owner", "eraser"),
             "admin", List.of("node", "admin", "owner"),
             "cluster", List.of("node", "admin"),
             "node", List.of("node"));
@@ -73,6 +74,7 @@ class RightsTableIT {
         cluster = plain.reopen();
         cluster.tarn("security", "user", "reader", "--read", "ads.*");
         cluster.tarn("security", "user", "writer", "--write", "ads.*");
+        cluster.tarn("security", "user", "eraser", "--erase", "ads.*");
         cluster.tarn("security", "user", "owner", "--admin", "ads.*");
         cluster.tarn("security", "user", "stranger", "--admin", "elsewhere");
         cluster.local().up();

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** The HTTP calls that erase keys, and tell whether their bytes are gone. */
 record ErasureCalls(Management catalog, Caller caller) {
     CompletableFuture<Json.Content> erase(String dataset, JsonNode json) {
-        caller.require(Right.ADMIN, dataset);
+        caller.require(Right.ERASE, dataset);
         JsonObject body = new JsonObject(json, "keys", "prefixes", "session");
         List<JsonNode> keys = body.has("keys") ? body.array("keys") : List.of();
         List<JsonNode> prefixes = body.has("prefixes") ? body.array("prefixes") : List.of();
@@ -49,7 +49,7 @@ record ErasureCalls(Management catalog, Caller caller) {
     }
 
     CompletableFuture<Json.Content> status(String dataset, long number) {
-        caller.require(Right.ADMIN, dataset);
+        caller.require(Right.ERASE, dataset);
         return catalog.erasures(dataset)
                 .status(number)
                 .thenApply(status -> out -> out.writeTree(ErasureRows.status(number, status)));

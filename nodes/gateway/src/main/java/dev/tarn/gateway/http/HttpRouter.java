@@ -1,5 +1,6 @@
 package dev.tarn.gateway.http;
 
+import dev.tarn.security.Audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -175,7 +176,9 @@ final class HttpRouter {
         CompletableFuture<Void> held = tree.tryHold(treeBytes)
                 ? completedFuture(null)
                 : tree.awaitHold(treeBytes).whenCompleteAsync((_, _) -> {}, channel.eventLoop());
-        return held.thenComposeAsync(_ -> invoke(caller, dataset, parse(body), head, parser), parser)
+Supplier<CompletableFuture<HttpReply>> attempt = () -> invoke(caller, dataset, parse(body), head, parser);
+boolean audited = !CHANGE_NOTHING.contains(call) && !call.equals("write");
+        return held.thenComposeAsync(_ -> audited ? Audit.ofRequest(caller, call, dataset, attempt) : attempt.get(), parser)
                 .whenComplete((_, _) -> tree.hold(0));
     }
 

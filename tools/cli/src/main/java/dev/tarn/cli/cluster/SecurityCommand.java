@@ -1,5 +1,7 @@
 package dev.tarn.cli.cluster;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
@@ -43,19 +45,23 @@ public final class SecurityCommand {
 
     /** Makes what the cluster lacks to be secure, and has its file say so. */
     static SecurityFolder secure(Path clusterFile) throws IOException {
+return secure(clusterFile, null);
+}
+
+private static SecurityFolder secure(Path clusterFile, @Nullable Path given) throws IOException {
         ClusterConfig cluster = ClusterFile.read(clusterFile);
         try {
             if (cluster.security() != null) {
                 Authority authority = authorityOf(clusterFile);
                 try (Closeable _ = authority.lock()) {
-                    authority.init();
+                    authority.init(given);
                 }
                 return authority.folder();
             }
             String name = ownFolder(clusterFile, cluster.id());
             Authority authority = new Authority(cluster.securedBy(clusterFile.resolveSibling(name)));
             try (Closeable _ = authority.lock()) {
-                authority.init();
+                authority.init(given);
                 if (ClusterFile.read(clusterFile).security() == null) {
                     ClusterFile.addSecurity(clusterFile, name);
                 }
@@ -102,11 +108,20 @@ public final class SecurityCommand {
         }
     }
 
+    static final class GivenAuthority {
+        @Option(names = "--authority", paramLabel = "FILE", description = "Sign with this authority of your organisation's. The file has its key, its certificate and their chain, in PEM. Default: make one.")
+        @Nullable
+        Path file;
+    }
+
     @Command(name = "init", description = "Make the authority, the user admin, and each certificate that a node lacks.")
     static final class Init extends Subcommand {
+@Mixin
+GivenAuthority given;
+
         @Override
         protected void run() throws IOException {
-            Path dir = secure(clusterFile()).dir();
+            Path dir = secure(clusterFile(), given.file).dir();
             print(
                     Output.object().put("dir", dir.toString()),
                     "The certificates are in " + dir + ". Give each node the cluster file, ca.pem, access.json and its"
@@ -144,12 +159,15 @@ public final class SecurityCommand {
         @Option(names = "--write", paramLabel = "DATASET", split = ",", description = "May write and push, not read.")
         List<String> write = new ArrayList<>();
 
+        @Option(names = "--erase", paramLabel = "DATASET", split = ",", description = "May erase keys, and no more.")
+        List<String> erase = new ArrayList<>();
+
         @Option(names = "--admin", paramLabel = "DATASET", split = ",", description = "May do all; '*' is the cluster.")
         List<String> admin = new ArrayList<>();
 
         @Override
         String apply(Authority authority) throws IOException, GeneralSecurityException {
-            authority.setUser(name, checkUsage(() -> Rights.checked(read, write, admin)));
+            authority.setUser(name, checkUsage(() -> Rights.checked(read, write, admin, erase)));
             return "Copy access.json to every node. The certificate of " + name + " is "
                     + authority.folder().identity(name, false) + ", and the password for gateways is in "
                     + authority.folder().password(name) + ".";
@@ -160,12 +178,13 @@ public final class SecurityCommand {
     static final class Users extends Subcommand {
         @Override
         protected void run() throws IOException, GeneralSecurityException {
-            Listing users = new Listing("users", "name", "read", "write", "admin", "credentials");
+            Listing users = new Listing("users", "name", "read", "write", "erase", "admin", "credentials");
             new Authority(cluster()).access().users().forEach((name, user) -> {
                 ObjectNode entry = Output.object()
                         .put("name", name)
                         .put("read", String.join(",", user.rights().read()))
                         .put("write", String.join(",", user.rights().write()))
+.put("erase", String.join(",", user.rights().erase()))
                         .put("admin", String.join(",", user.rights().admin()))
                         .put("credentials", user.credentials().size());
                 users.add(entry);
@@ -188,9 +207,12 @@ public final class SecurityCommand {
 
     @Command(name = "new-ca", description = "Add the authority that signs from now on. Older ones are still trusted.")
     static final class NewAuthority extends Change {
+@Mixin
+GivenAuthority given;
+
         @Override
         String apply(Authority authority) throws IOException, GeneralSecurityException {
-            authority.newAuthority();
+            authority.newAuthority(given.file);
             return "Copy ca.pem to every node and client. Then run: tarn security renew";
         }
     }
