@@ -1,6 +1,8 @@
 apiVersion: v1
 kind: Namespace
-metadata: {name: tarn}
+metadata:
+  name: tarn
+  labels: {pod-security.kubernetes.io/enforce: restricted, pod-security.kubernetes.io/warn: restricted}
 ---
 # Gives each pod the name POD.nodes.tarn.svc. Nodes need each other to become ready.
 apiVersion: v1

@@ -11,7 +11,37 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      initContainers:
+        # A set's pods can't each name a Secret, and a mount of one file would miss its renewal. So this sidecar, which
+        # listens on no port, keeps copying the pod's own key to where the node reads it.
+        - name: key
+          image: tarn:0.6.0
+          restartPolicy: Always
+          command:
+            - bash
+            - -c
+            - |
+              trap exit TERM
+              while true; do
+                install -m 600 "$FROM" "$TO.new" && mv "$TO.new" "$TO"
+                sleep 5 & wait
+              done
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: FROM, value: /etc/tarn-keys/$(NODE).pem}
+            - {name: TO, value: /etc/tarn-key/node.pem}
+          startupProbe: {exec: {command: [test, -f, /etc/tarn-key/node.pem]}, periodSeconds: 1, failureThreshold: 300}
+          resources: {requests: {cpu: 10m, memory: 32Mi}, limits: {memory: 32Mi}}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: keys, mountPath: /etc/tarn-keys, readOnly: true}
+            - {name: key, mountPath: /etc/tarn-key}
       containers:
         - name: tarn
           image: tarn:0.6.0
@@ -20,7 +50,7 @@ spec:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ROLE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['role']"}}}
             - {name: TARN_CLUSTER, value: /etc/tarn/cluster.toml}
-            - {name: TARN_NODE_KEY, value: /etc/tarn-keys/$(NODE).pem}
+            - {name: TARN_NODE_KEY, value: /etc/tarn-key/node.pem}
           startupProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /ready, port: 7403, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
@@ -28,7 +58,7 @@ spec:
           volumeMounts:
             - {name: cluster, mountPath: /etc/tarn, readOnly: true}
             # A mount inside security/ would take the place of that folder's link, and hide its files.
-            - {name: keys, mountPath: /etc/tarn-keys, readOnly: true}
+            - {name: key, mountPath: /etc/tarn-key, readOnly: true}
       volumes:
         - name: cluster
           projected:
@@ -37,4 +67,4 @@ spec:
               - secret:
                   name: tarn-trust
                   items: [{key: ca.pem, path: security/ca.pem}, {key: access.json, path: security/access.json}]
-        - {name: keys, secret: {secretName: tarn-keys, defaultMode: 0440}}
+        - {name: key, emptyDir: {medium: Memory, sizeLimit: 1Mi}}

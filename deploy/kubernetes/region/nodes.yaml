@@ -10,6 +10,7 @@ spec:
     metadata:
       labels: {app: tarn, role: log}
     spec:
+      volumes: [{name: keys, secret: {secretName: log, defaultMode: 0440}}]
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -33,6 +34,7 @@ spec:
     metadata:
       labels: {app: tarn, role: controller}
     spec:
+      volumes: [{name: keys, secret: {secretName: controller, defaultMode: 0440}}]
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -57,6 +59,7 @@ spec:
     metadata:
       labels: {app: tarn, role: gateway}
     spec:
+      volumes: [{name: keys, secret: {secretName: gateway, defaultMode: 0440}}]
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -104,3 +107,16 @@ metadata: {name: gateway}
 spec:
   selector: {app: tarn, role: gateway}
   ports: [{name: http, port: 7400}, {name: redis, port: 7401}, {name: redis-cluster, port: 7402}]
+---
+# deploy/apply-keys.sh makes the real Secrets. These only have Kustomize give each volume its set's name.
+apiVersion: v1
+kind: Secret
+metadata: {name: log, annotations: {config.kubernetes.io/local-config: "true"}}
+---
+apiVersion: v1
+kind: Secret
+metadata: {name: controller, annotations: {config.kubernetes.io/local-config: "true"}}
+---
+apiVersion: v1
+kind: Secret
+metadata: {name: gateway, annotations: {config.kubernetes.io/local-config: "true"}}

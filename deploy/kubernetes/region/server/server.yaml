@@ -10,6 +10,7 @@ spec:
     metadata:
       labels: {app: tarn, role: server}
     spec:
+      volumes: [{name: keys, secret: {secretName: server, defaultMode: 0440}}]
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -21,3 +22,8 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}
+---
+# deploy/apply-keys.sh makes the real Secrets. This only has Kustomize give the volume its set's name.
+apiVersion: v1
+kind: Secret
+metadata: {name: server, annotations: {config.kubernetes.io/local-config: "true"}}

@@ -1,5 +1,6 @@
 package dev.tarn.e2e.deployment;
 
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -95,13 +96,14 @@ class KubernetesIT {
 
     /** H1510. {@link RollOutTest} has the script that replaces pods instead. */
     @Test
-    void noChangeRestartsAPodAndEachTurnsSlowStartOff() {
+    void noChangeRestartsAPodAndNoNodeMountsOtherNodesKeys() {
         assertThat(ofKind("StatefulSet")).isNotEmpty().allSatisfy(set -> {
             assertThat(set.at("/spec/updateStrategy/type").asText()).isEqualTo("OnDelete");
-            JsonNode security = set.at("/spec/template/spec/securityContext");
-            assertThat(security.path("sysctls"))
-                    .hasToString("[{\"name\":\"net.ipv4.tcp_slow_start_after_idle\",\"value\":\"0\"}]");
-            assertThat(security.path("runAsNonRoot").asBoolean()).isTrue();
+assertThat(set.at("/spec/template/spec/volumes").valueStream().filter(volume -> volume.has("secret")))
+.singleElement().satisfies(volume -> {
+assertThat(volume.at("/secret/secretName")).isEqualTo(set.at("/metadata/name"));
+assertThat(set.at("/spec/template/spec/containers").findValues("name")).doesNotContain(volume.path("name"));
+});
         });
     }
 
@@ -129,17 +131,29 @@ class KubernetesIT {
                             .orElseThrow(),
                     mounts.get(i));
         }
+JsonNode sidecar = pod.at("/spec/initContainers/0");
+Path allKeys = Path.of(root + sidecar.at("/volumeMounts/0/mountPath").asText());
+run(new ProcessBuilder("cp", "-Rp", dir + "/common/security/nodes", allKeys.toString()));
+ProcessBuilder copy = new ProcessBuilder(sidecar.path("command").valueStream().map(JsonNode::asText).toList());
+setVariables(copy, sidecar, root, name);
+Path key = Path.of(copy.environment().get("TO"));
+Process copying = copy.start();
+try {
+await().until(() -> Files.exists(key));
+assertThat(key).hasSameTextualContentAs(allKeys.resolve(name + ".pem"));
+run(CommandRunner.tarn("security", "renew", name, "--cluster", dir + "/common/cluster.toml"));
+Path renewed = dir.resolve("common/security/nodes/" + name + ".pem");
+Files.copy(renewed, allKeys.resolve(name + ".pem"), StandardCopyOption.REPLACE_EXISTING);
+await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(key).hasSameTextualContentAs(renewed));
+} finally {
+copying.destroy();
+copying.waitFor();
+}
+
         ProcessBuilder command = CommandRunner.tarn("gateway", name)
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("gateway.log").toFile());
-        container
-                .path("env")
-                .valueStream()
-                .filter(variable -> variable.has("value"))
-                .forEach(variable -> command.environment()
-                        .put(
-                                variable.path("name").asText(),
-                                root + variable.path("value").asText().replace("$(NODE)", name)));
+setVariables(command, container, root, name);
         int port = moveToLoopback(Path.of(command.environment().get("TARN_CLUSTER")))
                 .node(name)
                 .port();
@@ -157,12 +171,15 @@ class KubernetesIT {
         }
     }
 
+    private static void setVariables(ProcessBuilder command, JsonNode container, Path root, String pod) {
+        container.path("env").valueStream()
+                .filter(variable -> variable.has("value"))
+                .forEach(variable -> command.environment()
+                        .put(variable.path("name").asText(), root + variable.path("value").asText().replace("$(NODE)", pod)));
+    }
+
     private static void fill(JsonNode volume, Path mount) throws IOException {
         Files.createDirectories(mount);
-        if (volume.at("/secret/secretName").asText().equals("tarn-gateway-keys")) {
-            run(new ProcessBuilder(
-                    "sh", "-c", "cp -p \"$0\"/*-gateway-* \"$1\"", dir + "/common/security/nodes", mount.toString()));
-        }
         for (JsonNode source : volume.at("/projected/sources")) {
             JsonNode data = OBJECTS.stream()
                     .filter(object -> object.at("/metadata/name").equals(source.findValue("name")))

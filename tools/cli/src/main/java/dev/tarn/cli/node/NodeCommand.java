@@ -62,14 +62,16 @@ public abstract class NodeCommand extends Subcommand {
         openAllJars();
         exitWithOwner();
         try (Closer monitors = Closer.create()) {
+            List<RunningNode> started = new ArrayList<>();
             for (NodeConfig node : nodes) {
-                start(node, monitors);
+                started.add(start(node, monitors));
             }
+            Systemd.announce(() -> started.stream().allMatch(RunningNode::ready));
             Thread.currentThread().join();
         }
     }
 
-    private void start(NodeConfig node, Closer monitors) throws InterruptedException {
+    private RunningNode start(NodeConfig node, Closer monitors) throws InterruptedException {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
         SlowStart.warning(node, SlowStart.SETTING).ifPresent(log::warn);
@@ -81,6 +83,7 @@ public abstract class NodeCommand extends Subcommand {
         monitoring.setReadiness(started::ready);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
         enrolment.keepNotes();
+        return started;
     }
 
     /** At its first start, a node has yet to make its folder. */
@@ -101,7 +104,9 @@ public abstract class NodeCommand extends Subcommand {
     }
 
     private NodeConfig findNode(String name) {
-        NodeConfig node = cluster().node(name);
+        ClusterConfig cluster = cluster();
+        // The status of wrong usage keeps systemd from starting it again and again.
+        NodeConfig node = checkUsage(() -> cluster.node(name));
         if (node.role() != role) {
             throw wrongUsage(name + " is a " + node.role() + " node; start it with: tarn " + node.role() + " " + name);
         }
