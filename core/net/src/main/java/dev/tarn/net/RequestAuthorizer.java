@@ -1,6 +1,5 @@
 package dev.tarn.net;
 
-import dev.tarn.security.Audit;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -8,6 +7,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.security.Audit;
 import dev.tarn.security.CallRules;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Keyring;
@@ -43,9 +43,9 @@ final class RequestAuthorizer implements CallHandler, GetService {
         Caller asking = caller();
         Redaction redaction = new Redaction(asking, rules.datasetNames());
         CompletableFuture<Reply> reply = Audit.ofCall(asking, call, rules.datasetNames(), () -> {
-rules.check(asking, call);
-return calls.handle(call);
-});
+            rules.check(asking, call);
+            return calls.handle(call);
+        });
         return redaction.hidesNothing() ? reply : reply.thenCompose(whole -> RedactedReplies.of(whole, redaction));
     }
 

@@ -51,9 +51,7 @@ public final class Audit {
                         caller,
                         change,
                         attempt,
-                        reply -> reply.hasFailure()
-                                ? reply.getFailure().getCode()
-                                : "done");
+                        reply -> reply.hasFailure() ? reply.getFailure().getCode() : "done");
     }
 
     private static <T> CompletableFuture<T> logged(
@@ -95,14 +93,20 @@ public final class Audit {
 
     private static @Nullable String describe(Command command) {
         String line = line(command.getActionCase().name().toLowerCase(Locale.ROOT), command.getDataset());
-        FieldDescriptor action =
-                Command.getDescriptor().findFieldByNumber(command.getActionCase().getNumber());
+        FieldDescriptor action = Command.getDescriptor()
+                .findFieldByNumber(command.getActionCase().getNumber());
         return switch (command.getActionCase()) {
             // Writers and readers send these by themselves, as a part of their work.
             case OPEN_STREAM, TAKE_IDS, CARRY_IDS, TAKE_EVENT_TIMES, PIN_CUT, TOUCH_PUSH, HOLD_VERSION -> null;
             case DRAIN_REGION, DRAIN_SERVER, REMOVE_SERVER, SET_QUOTA, SET_REPLICAS, SET_SETTINGS, GROW_TO ->
-line + " with=" + safe(TextFormat.printer().emittingSingleLine(true).printFieldToString(action, command.getField(action))
-.replace(": ", ":").replaceAll("\"| ?([{}]) ?", "$1").strip().replace(' ', ','));
+                line + " with="
+                        + safe(TextFormat.printer()
+                                .emittingSingleLine(true)
+                                .printFieldToString(action, command.getField(action))
+                                .replace(": ", ":")
+                                .replaceAll("\"| ?([{}]) ?", "$1")
+                                .strip()
+                                .replace(' ', ','));
             default -> line;
         };
     }

@@ -1,7 +1,5 @@
 package dev.tarn.security;
 
-import org.jspecify.annotations.Nullable;
-import javax.security.auth.x500.X500Principal;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
@@ -25,6 +23,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a cluster's {@link SecurityFolder}. Nothing here stops an older credential from working but {@link #retire}
@@ -79,8 +79,12 @@ public final class Authority {
     public void init(@Nullable Path given) throws IOException, GeneralSecurityException {
         if (!Files.exists(folder.trusted())) {
             addAuthority("", given);
-        } else if (given != null && !folder.authorities().contains(GivenAuthority.read(given).certificate())) {
-            throw new TarnException(ErrorCode.CONFLICT, "The cluster has another authority. Nothing was changed. To move to this one, run: tarn security new-ca --authority " + given);
+        } else if (given != null
+                && !folder.authorities().contains(GivenAuthority.read(given).certificate())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The cluster has another authority. Nothing was changed. To move to this one, run: tarn security new-ca --authority "
+                            + given);
         }
         if (!Files.exists(folder.access())) {
             issueToUser(Access.NO_USERS, SecurityConfig.FIRST_USER, new User(Rights.ALL, List.of()), USUAL_LIFE);
@@ -174,12 +178,16 @@ public final class Authority {
 
     private void addAuthority(String trusted, @Nullable Path given) throws IOException, GeneralSecurityException {
         Identity authority = given == null ? Certificates.authority(cluster.id()) : GivenAuthority.read(given);
-X500Principal name = authority.certificate().getSubjectX500Principal();
-AuthorityName.requireCluster(List.of(authority.certificate()), cluster.id(), String.valueOf(given));
-// A certificate is withdrawn by its issuer's name.
-if (folder.authorities().stream().anyMatch(known -> known.getSubjectX500Principal().equals(name))) {
-throw new TarnException(ErrorCode.CONFLICT, "An authority named " + name + " is trusted already. Nothing was changed. Give each new authority a name of its own");
-}
+        X500Principal name = authority.certificate().getSubjectX500Principal();
+        AuthorityName.requireCluster(List.of(authority.certificate()), cluster.id(), String.valueOf(given));
+        // A certificate is withdrawn by its issuer's name.
+        if (folder.authorities().stream()
+                .anyMatch(known -> known.getSubjectX500Principal().equals(name))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "An authority named " + name
+                            + " is trusted already. Nothing was changed. Give each new authority a name of its own");
+        }
         SecurityFolder.write(
                 folder.trusted(),
                 trusted + Pem.encode(Pem.CERTIFICATE, authority.certificate().getEncoded()));

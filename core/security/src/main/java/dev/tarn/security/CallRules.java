@@ -28,7 +28,11 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case SCAN_ROWS -> check(caller, call.getScanRows());
             case FIND_LEDGER_END -> checkRead(caller, call.getFindLedgerEnd());
             // An erasure that a push proposes is a part of a restore.
-case ERASE -> check(caller, call.getErase().getPushId() == 0 ? Right.ERASE : Right.ADMIN, call.getErase().getDatasetId());
+            case ERASE ->
+                check(
+                        caller,
+                        call.getErase().getPushId() == 0 ? Right.ERASE : Right.ADMIN,
+                        call.getErase().getDatasetId());
             case CHECK_LEDGERS -> {
                 CheckLedgers load = call.getCheckLedgers();
                 check(caller, load.getInheritsCount() > 0 ? Right.ADMIN : Right.WRITE, load.getDatasetId());

@@ -1,9 +1,6 @@
 package dev.tarn.security;
 
 import com.google.common.collect.Comparators;
-import java.util.Arrays;
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
@@ -18,10 +15,12 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -30,6 +29,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
@@ -67,14 +67,12 @@ final class Certificates {
         KeyPair pair = newKeys();
         X509Certificate issuer = authority.certificate();
         // It stops working when its authority ends, and the alert on its own end must come before that.
-Instant end = Comparators.min(Instant.now().plus(life), issuer.getNotAfter().toInstant());
+        Instant end =
+                Comparators.min(Instant.now().plus(life), issuer.getNotAfter().toInstant());
         X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, end)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        keyIdOf(issuer));
+                .addExtension(Extension.authorityKeyIdentifier, false, keyIdOf(issuer));
         List<KeyPurposeId> purposes = new ArrayList<>(List.of(KeyPurposeId.id_kp_clientAuth));
         if (!hosts.isEmpty()) {
             purposes.add(KeyPurposeId.id_kp_serverAuth);
@@ -83,14 +81,16 @@ Instant end = Comparators.min(Instant.now().plus(life), issuer.getNotAfter().toI
         }
         draft.addExtension(
                 Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
-List<X509Certificate> issuers = Arrays.stream(authority.chain())
- .filter(link -> !link.getSubjectX500Principal().equals(link.getIssuerX500Principal())).toList();
+        List<X509Certificate> issuers = Arrays.stream(authority.chain())
+                .filter(link -> !link.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
+                .toList();
         return new Identity(pair.getPrivate(), sign(draft, authority.key()), issuers);
     }
 
     /** OpenSSL finds an issuer by this id, which another tool may have derived in another way. */
     private static AuthorityKeyIdentifier keyIdOf(X509Certificate issuer) throws GeneralSecurityException {
-        SubjectKeyIdentifier stated = SubjectKeyIdentifier.fromExtensions(new JcaX509CertificateHolder(issuer).getExtensions());
+        SubjectKeyIdentifier stated =
+                SubjectKeyIdentifier.fromExtensions(new JcaX509CertificateHolder(issuer).getExtensions());
         return stated != null
                 ? new AuthorityKeyIdentifier(stated.getKeyIdentifier())
                 : new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey());

@@ -50,9 +50,7 @@ final class GivenAuthority {
         X509Certificate[] chain = authority.chain();
         for (int i = 0; i < chain.length; i++) {
             chain[i].checkValidity();
-            require(
-                    i == 0 || isSigned(chain[i - 1], chain[i]),
-                    "each certificate must be followed by its issuer's");
+            require(i == 0 || isSigned(chain[i - 1], chain[i]), "each certificate must be followed by its issuer's");
         }
         Identity trial =
                 Certificates.issue(authority, new Subject("trial", false, "0"), List.of(), Duration.ofMinutes(1));

@@ -1,12 +1,12 @@
 package dev.tarn.security;
 
-import java.util.List;
-import java.util.stream.Stream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A private key and its certificate. They share a file, so that both are replaced in one step.
@@ -15,10 +15,12 @@ import java.security.spec.PKCS8EncodedKeySpec;
  */
 public record Identity(PrivateKey key, X509Certificate certificate, List<X509Certificate> issuers) {
     static Identity parse(String pem) throws GeneralSecurityException {
-        PKCS8EncodedKeySpec key = new PKCS8EncodedKeySpec(Pem.decode(Pem.KEY, pem).get(0));
+        PKCS8EncodedKeySpec key =
+                new PKCS8EncodedKeySpec(Pem.decode(Pem.KEY, pem).get(0));
         List<X509Certificate> chain = Pem.certificates(pem);
         return new Identity(
-                KeyFactory.getInstance(chain.get(0).getPublicKey().getAlgorithm()).generatePrivate(key),
+                KeyFactory.getInstance(chain.get(0).getPublicKey().getAlgorithm())
+                        .generatePrivate(key),
                 chain.get(0),
                 chain.subList(1, chain.size()));
     }
@@ -34,11 +36,11 @@ public record Identity(PrivateKey key, X509Certificate certificate, List<X509Cer
     }
 
     String toPem() throws GeneralSecurityException {
-StringBuilder text = new StringBuilder(Pem.encode(Pem.KEY, key.getEncoded()));
-for (X509Certificate link : chain()) {
-text.append(Pem.encode(Pem.CERTIFICATE, link.getEncoded()));
-}
-return text.toString();
+        StringBuilder text = new StringBuilder(Pem.encode(Pem.KEY, key.getEncoded()));
+        for (X509Certificate link : chain()) {
+            text.append(Pem.encode(Pem.CERTIFICATE, link.getEncoded()));
+        }
+        return text.toString();
     }
 
     /** Without the key. */

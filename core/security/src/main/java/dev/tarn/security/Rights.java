@@ -14,8 +14,13 @@ import java.util.stream.Stream;
  *
  * @param erase stored only if it is used, since release 0.5.0 can't read a file that has it
  */
-public record Rights(List<String> read, List<String> write, List<String> admin,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> erase) {
+public record Rights(
+        List<String> read,
+        List<String> write,
+        List<String> admin,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> erase) {
     /** As a dataset's name, it stands for the whole cluster, since only the pattern of the same text matches it. */
     public static final String EVERYTHING = "*";
 
@@ -37,7 +42,7 @@ public record Rights(List<String> read, List<String> write, List<String> admin,
         return matches(admin, dataset)
                 || (right == Right.READ && matches(read, dataset))
                 || (right == Right.WRITE && matches(write, dataset))
-|| (right == Right.ERASE && matches(erase, dataset));
+                || (right == Right.ERASE && matches(erase, dataset));
     }
 
     private static boolean matches(List<String> patterns, String dataset) {

@@ -48,7 +48,10 @@ final class DatasetCensus {
         return rates.entrySet().stream()
                 .sorted(Map.Entry.<ByteString, Double>comparingByValue().reversed())
                 .limit(LISTED_KEYS)
-                .map(key -> HotKey.newBuilder().setKey(key.getKey()).setPerSecond(key.getValue()).build())
+                .map(key -> HotKey.newBuilder()
+                        .setKey(key.getKey())
+                        .setPerSecond(key.getValue())
+                        .build())
                 .toList();
     }
 
@@ -68,12 +71,13 @@ final class DatasetCensus {
         Sum add(DatasetTraffic traffic) {
             vitals.setKeysPerSecond(vitals.getKeysPerSecond() + traffic.getKeysPerSecond())
                     .setBytesPerSecond(vitals.getBytesPerSecond() + traffic.getBytesPerSecond())
-.setWritesPerSecond(vitals.getWritesPerSecond() + traffic.getWritesPerSecond());
+                    .setWritesPerSecond(vitals.getWritesPerSecond() + traffic.getWritesPerSecond());
             for (int bucket = 0; bucket < Math.min(requests.length, traffic.getRequestsPerSecondCount()); bucket++) {
                 requests[bucket] += traffic.getRequestsPerSecond(bucket);
             }
             traffic.getHotKeysList().forEach(key -> hotKeys.merge(key.getKey(), key.getPerSecond(), Double::sum));
-traffic.getHotWrittenKeysList().forEach(key -> hotWrittenKeys.merge(key.getKey(), key.getPerSecond(), Double::sum));
+            traffic.getHotWrittenKeysList()
+                    .forEach(key -> hotWrittenKeys.merge(key.getKey(), key.getPerSecond(), Double::sum));
             return this;
         }
 
@@ -94,7 +98,9 @@ traffic.getHotWrittenKeysList().forEach(key -> hotWrittenKeys.merge(key.getKey()
                     records += Math.max(0, positions[partition] - earlier.positions[partition]);
                 }
             }
-return vitals.addAllHotKeys(hottest(hotKeys)).addAllHotWrittenKeys(hottest(hotWrittenKeys)).setRequestsPerSecond(Arrays.stream(requests).sum())
+            return vitals.addAllHotKeys(hottest(hotKeys))
+                    .addAllHotWrittenKeys(hottest(hotWrittenKeys))
+                    .setRequestsPerSecond(Arrays.stream(requests).sum())
                     .setReadP99Micros(LatencyBuckets.percentileMicros(requests, 0.99))
                     .setStreamRecordsPerSecond(records == 0 ? 0 : records / seconds)
                     .build();

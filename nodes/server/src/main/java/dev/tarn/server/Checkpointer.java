@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.protocol.rules.DatasetSettings;
 import com.google.common.primitives.Longs;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.BeginPush;
@@ -21,6 +20,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Checkpoints;
+import dev.tarn.protocol.rules.DatasetSettings;
 import dev.tarn.protocol.rules.ErasureRules;
 import dev.tarn.protocol.rules.KeptVersions;
 import dev.tarn.protocol.rules.Patches;
@@ -129,7 +129,6 @@ final class Checkpointer {
         return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 
-
     private static long retryMs(Dataset dataset) {
         return Math.min(DatasetSettings.checkpointMs(dataset), LONGEST_RETRY_MS);
     }
@@ -157,9 +156,13 @@ final class Checkpointer {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
         boolean early = dueByAge(errands.state(), dataset).isEmpty();
-        long trailingMs =
-                Math.max(0, logMs - Math.min(DatasetSettings.checkpointMs(dataset) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
-                        - spec.getTtlMs();
+        long trailingMs = Math.max(
+                        0,
+                        logMs
+                                - Math.min(
+                                        DatasetSettings.checkpointMs(dataset) / 2,
+                                        early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
+                - spec.getTtlMs();
         long latestMs =
                 Longs.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset), Checkpoints.latestMs(dataset));
         Version current = States.currentVersion(dataset);

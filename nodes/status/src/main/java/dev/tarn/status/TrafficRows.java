@@ -1,6 +1,5 @@
 package dev.tarn.status;
 
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,6 +10,7 @@ import dev.tarn.records.DatasetCodec;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 
 /** Each dataset's traffic, latency, lag and size in each region, and the hottest keys. */
 final class TrafficRows {
@@ -40,15 +40,16 @@ final class TrafficRows {
                 .put("keys_per_second", Math.round(row.vitals.getKeysPerSecond()))
                 .put("bytes_per_second", Math.round(row.vitals.getBytesPerSecond()))
                 .put("read_p99_micros", row.vitals.getReadP99Micros())
-.put("writes_per_second", Math.round(row.vitals.getWritesPerSecond()))
+                .put("writes_per_second", Math.round(row.vitals.getWritesPerSecond()))
                 .put("stream_records_per_second", Math.round(row.vitals.getStreamRecordsPerSecond()))
                 .put("lag_ms", row.vitals.getLagMs())
                 .put("disk_bytes", row.vitals.getDiskBytes()));
-addHottest(json.putArray("hot_keys"), rows, DatasetVitals::getHotKeysList, "reads_per_second");
-addHottest(json.putArray("hot_written_keys"), rows, DatasetVitals::getHotWrittenKeysList, "writes_per_second");
-}
+        addHottest(json.putArray("hot_keys"), rows, DatasetVitals::getHotKeysList, "reads_per_second");
+        addHottest(json.putArray("hot_written_keys"), rows, DatasetVitals::getHotWrittenKeysList, "writes_per_second");
+    }
 
-private static void addHottest(ArrayNode hotKeys, List<Row> rows, Function<DatasetVitals, List<HotKey>> keys, String rate) {
+    private static void addHottest(
+            ArrayNode hotKeys, List<Row> rows, Function<DatasetVitals, List<HotKey>> keys, String rate) {
         rows.stream()
                 .flatMap(row -> keys.apply(row.vitals).stream().map(key -> new KeyRow(row, key)))
                 .sorted(Comparator.comparingDouble(row -> -row.key.getPerSecond()))

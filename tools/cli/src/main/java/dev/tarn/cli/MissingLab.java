@@ -2,7 +2,6 @@ package dev.tarn.cli;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

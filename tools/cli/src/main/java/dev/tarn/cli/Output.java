@@ -53,7 +53,9 @@ public final class Output {
             return plain(BigDecimal.valueOf(ms)) + " ms";
         }
         if (ms >= 2 * HOUR_MS) {
-            return ms < 48 * HOUR_MS ? plain(BigDecimal.valueOf(ms / HOUR_MS)) + " h" : plain(BigDecimal.valueOf(ms / HOUR_MS / 24)) + " d";
+            return ms < 48 * HOUR_MS
+                    ? plain(BigDecimal.valueOf(ms / HOUR_MS)) + " h"
+                    : plain(BigDecimal.valueOf(ms / HOUR_MS / 24)) + " d";
         }
         return ms < 600_000 ? plain(BigDecimal.valueOf(ms / 1000)) + " s" : Math.round(ms / 60_000) + " min";
     }

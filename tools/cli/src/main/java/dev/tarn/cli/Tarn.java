@@ -1,6 +1,5 @@
 package dev.tarn.cli;
 
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -31,6 +30,7 @@ import dev.tarn.cli.write.IngestCommand;
 import dev.tarn.cli.write.WriteCommand;
 import dev.tarn.server.Scheduling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -129,7 +129,8 @@ public final class Tarn {
     /** This release's number. */
     public static String release() {
         try {
-            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8).strip();
+            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8)
+                    .strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,12 +1,12 @@
 package dev.tarn.protocol.rules;
 
-import java.time.Duration;
-import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.control.States;
+import java.time.Duration;
 
 /** The settings of a dataset that can change after its creation. */
 public final class DatasetSettings {

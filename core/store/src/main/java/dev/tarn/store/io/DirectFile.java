@@ -1,13 +1,13 @@
 package dev.tarn.store.io;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file that is read past the page cache where the system allows that, and through it otherwise. It holds a
@@ -78,7 +78,10 @@ public final class DirectFile implements AutoCloseable {
     private void giveUp(long errno) {
         unsupported = true;
         if (direct && Libc.LINUX && WARNED.compareAndSet(false, true)) {
-            LOG.warn("The system refuses direct reads of {}, with errno {}. Cold reads of such files go through the page cache, where they can evict the data that should stay in memory", path, errno);
+            LOG.warn(
+                    "The system refuses direct reads of {}, with errno {}. Cold reads of such files go through the page cache, where they can evict the data that should stay in memory",
+                    path,
+                    errno);
         }
     }
 
@@ -100,11 +103,11 @@ public final class DirectFile implements AutoCloseable {
             return NONE;
         }
         if (descriptor == NONE) {
-int opened = Libc.openForReads(path, direct);
-descriptor = Math.max(NONE, opened);
-if (opened < 0 && Libc.isRefusal(-opened)) {
-giveUp(-opened);
-}
+            int opened = Libc.openForReads(path, direct);
+            descriptor = Math.max(NONE, opened);
+            if (opened < 0 && Libc.isRefusal(-opened)) {
+                giveUp(-opened);
+            }
         }
         users += descriptor == NONE ? 0 : 1;
         return descriptor;

@@ -1,16 +1,16 @@
 package dev.tarn.store.io;
 
-import java.lang.foreign.MemoryLayout;
-import java.util.Set;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** The system calls that Java doesn't offer. Each returns a negative number if it fails, or if the system lacks it. */
 @SuppressWarnings("restricted")
@@ -66,10 +66,13 @@ public final class Libc {
 
     static final int EINVAL = 22;
 
-    private static final FunctionDescriptor SYSCALL_SIGNATURE = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+    private static final FunctionDescriptor SYSCALL_SIGNATURE = FunctionDescriptor.of(
+            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle SYSCALL = link("syscall", SYSCALL_SIGNATURE, Linker.Option.firstVariadicArg(1));
-    private static final MethodHandle SYSCALL_WITH_ERRNO = link("syscall", SYSCALL_SIGNATURE, Linker.Option.firstVariadicArg(1), Linker.Option.captureCallState("errno"));
-    private static final long ERRNO_OFFSET = Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+    private static final MethodHandle SYSCALL_WITH_ERRNO = link(
+            "syscall", SYSCALL_SIGNATURE, Linker.Option.firstVariadicArg(1), Linker.Option.captureCallState("errno"));
+    private static final long ERRNO_OFFSET =
+            Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
     private static final int ENOSYS = 38;
     /** With EPERM, EACCES and EOPNOTSUPP. */
     private static final Set<Integer> REFUSALS = Set.of(EINVAL, ENOSYS, 1, 13, 95);

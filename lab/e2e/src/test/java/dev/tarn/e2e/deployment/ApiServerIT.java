@@ -70,7 +70,8 @@ class ApiServerIT {
                 assertThat(secrets)
                         .filteredOn(secret -> secret.at("/metadata/name").equals(set.findValue("secretName")))
                         .singleElement()
-                        .satisfies(secret -> assertThat(secret.path("data").propertyStream().map(file -> file.getKey()))
+                        .satisfies(secret -> assertThat(
+                                        secret.path("data").propertyStream().map(file -> file.getKey()))
                                 .containsExactlyInAnyOrderElementsOf(pods));
 
                 ObjectNode pod = firstPod(set);
@@ -151,7 +152,9 @@ class ApiServerIT {
     }
 
     private JsonNode get(String kind) throws IOException {
-        return JSON.readTree(run("kubectl get --namespace tarn --output json " + kind).stdout()).path("items");
+        return JSON.readTree(run("kubectl get --namespace tarn --output json " + kind)
+                        .stdout())
+                .path("items");
     }
 
     private CommandResult run(String script) {

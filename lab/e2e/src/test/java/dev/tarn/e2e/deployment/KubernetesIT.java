@@ -1,6 +1,5 @@
 package dev.tarn.e2e.deployment;
 
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -21,6 +20,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -99,11 +99,13 @@ class KubernetesIT {
     void noChangeRestartsAPodAndNoNodeMountsOtherNodesKeys() {
         assertThat(ofKind("StatefulSet")).isNotEmpty().allSatisfy(set -> {
             assertThat(set.at("/spec/updateStrategy/type").asText()).isEqualTo("OnDelete");
-assertThat(set.at("/spec/template/spec/volumes").valueStream().filter(volume -> volume.has("secret")))
-.singleElement().satisfies(volume -> {
-assertThat(volume.at("/secret/secretName")).isEqualTo(set.at("/metadata/name"));
-assertThat(set.at("/spec/template/spec/containers").findValues("name")).doesNotContain(volume.path("name"));
-});
+            assertThat(set.at("/spec/template/spec/volumes").valueStream().filter(volume -> volume.has("secret")))
+                    .singleElement()
+                    .satisfies(volume -> {
+                        assertThat(volume.at("/secret/secretName")).isEqualTo(set.at("/metadata/name"));
+                        assertThat(set.at("/spec/template/spec/containers").findValues("name"))
+                                .doesNotContain(volume.path("name"));
+                    });
         });
     }
 
@@ -131,29 +133,31 @@ assertThat(set.at("/spec/template/spec/containers").findValues("name")).doesNotC
                             .orElseThrow(),
                     mounts.get(i));
         }
-JsonNode sidecar = pod.at("/spec/initContainers/0");
-Path allKeys = Path.of(root + sidecar.at("/volumeMounts/0/mountPath").asText());
-run(new ProcessBuilder("cp", "-Rp", dir + "/common/security/nodes", allKeys.toString()));
-ProcessBuilder copy = new ProcessBuilder(sidecar.path("command").valueStream().map(JsonNode::asText).toList());
-setVariables(copy, sidecar, root, name);
-Path key = Path.of(copy.environment().get("TO"));
-Process copying = copy.start();
-try {
-await().until(() -> Files.exists(key));
-assertThat(key).hasSameTextualContentAs(allKeys.resolve(name + ".pem"));
-run(CommandRunner.tarn("security", "renew", name, "--cluster", dir + "/common/cluster.toml"));
-Path renewed = dir.resolve("common/security/nodes/" + name + ".pem");
-Files.copy(renewed, allKeys.resolve(name + ".pem"), StandardCopyOption.REPLACE_EXISTING);
-await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(key).hasSameTextualContentAs(renewed));
-} finally {
-copying.destroy();
-copying.waitFor();
-}
+        JsonNode sidecar = pod.at("/spec/initContainers/0");
+        Path allKeys = Path.of(root + sidecar.at("/volumeMounts/0/mountPath").asText());
+        run(new ProcessBuilder("cp", "-Rp", dir + "/common/security/nodes", allKeys.toString()));
+        ProcessBuilder copy = new ProcessBuilder(
+                sidecar.path("command").valueStream().map(JsonNode::asText).toList());
+        setVariables(copy, sidecar, root, name);
+        Path key = Path.of(copy.environment().get("TO"));
+        Process copying = copy.start();
+        try {
+            await().until(() -> Files.exists(key));
+            assertThat(key).hasSameTextualContentAs(allKeys.resolve(name + ".pem"));
+            run(CommandRunner.tarn("security", "renew", name, "--cluster", dir + "/common/cluster.toml"));
+            Path renewed = dir.resolve("common/security/nodes/" + name + ".pem");
+            Files.copy(renewed, allKeys.resolve(name + ".pem"), StandardCopyOption.REPLACE_EXISTING);
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(key).hasSameTextualContentAs(renewed));
+        } finally {
+            copying.destroy();
+            copying.waitFor();
+        }
 
         ProcessBuilder command = CommandRunner.tarn("gateway", name)
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("gateway.log").toFile());
-setVariables(command, container, root, name);
+        setVariables(command, container, root, name);
         int port = moveToLoopback(Path.of(command.environment().get("TARN_CLUSTER")))
                 .node(name)
                 .port();
@@ -172,10 +176,14 @@ setVariables(command, container, root, name);
     }
 
     private static void setVariables(ProcessBuilder command, JsonNode container, Path root, String pod) {
-        container.path("env").valueStream()
+        container
+                .path("env")
+                .valueStream()
                 .filter(variable -> variable.has("value"))
                 .forEach(variable -> command.environment()
-                        .put(variable.path("name").asText(), root + variable.path("value").asText().replace("$(NODE)", pod)));
+                        .put(
+                                variable.path("name").asText(),
+                                root + variable.path("value").asText().replace("$(NODE)", pod)));
     }
 
     private static void fill(JsonNode volume, Path mount) throws IOException {

@@ -42,7 +42,9 @@ class SystemdIT {
 
     @BeforeEach
     void requireSystemd() {
-        assumeTrue(run("bash", "-c", "command -v systemd-notify && command -v python3").exitCode() == 0);
+        assumeTrue(run("bash", "-c", "command -v systemd-notify && command -v python3")
+                        .exitCode()
+                == 0);
     }
 
     @Test
@@ -58,10 +60,14 @@ class SystemdIT {
     @Test
     void aNodeSaysThatItIsReadyOnlyOnceItIsAndAWrongNameEndsItForGood() throws Exception {
         try (TestCluster cluster = TestCluster.createOneRegion(1)) {
-            LocalNode gateway = cluster.local().nodes(node -> node.role() == Role.GATEWAY).getFirst();
+            LocalNode gateway =
+                    cluster.local().nodes(node -> node.role() == Role.GATEWAY).getFirst();
             for (String name : new String[] {"misspelt", gateway.name()}) {
                 assertThat(Files.readAllLines(UNIT))
-                        .contains("Type=notify", "RestartPreventExitStatus=" + cluster.run("server", name).exitCode());
+                        .contains(
+                                "Type=notify",
+                                "RestartPreventExitStatus="
+                                        + cluster.run("server", name).exitCode());
             }
 
             Path socket = dir.resolve("notify");
@@ -72,12 +78,17 @@ class SystemdIT {
             Process node = command.start();
             try {
                 await().atMost(PATIENCE).ignoreExceptions().until(() -> readiness(gateway) == 503);
-                await().atMost(PATIENCE).ignoreExceptions().until(() -> status(cluster.gateway("east").resolve("/")) == 200);
+                await().atMost(PATIENCE)
+                        .ignoreExceptions()
+                        .until(() -> status(cluster.gateway("east").resolve("/")) == 200);
                 await().during(Duration.ofSeconds(2)).until(systemd::isAlive);
 
-                assertThat(cluster.local().start(cluster.local().nodes(other -> other.role() != Role.GATEWAY), PATIENCE)).isEmpty();
+                assertThat(cluster.local()
+                                .start(cluster.local().nodes(other -> other.role() != Role.GATEWAY), PATIENCE))
+                        .isEmpty();
                 await().atMost(PATIENCE).until(() -> !systemd.isAlive());
-                assertThat(new String(systemd.getInputStream().readAllBytes(), UTF_8)).contains("READY=1");
+                assertThat(new String(systemd.getInputStream().readAllBytes(), UTF_8))
+                        .contains("READY=1");
                 assertThat(readiness(gateway)).isEqualTo(200);
             } finally {
                 node.destroyForcibly().waitFor();

@@ -1,16 +1,12 @@
 package dev.tarn.e2e.feeds;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.Resources;
-import java.net.ServerSocket;
-import java.net.URI;
-import java.net.URL;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.HttpServer;
 import dev.tarn.cli.Output;
@@ -29,11 +25,15 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -134,16 +134,22 @@ class IngestIT {
                 .redirectError(Redirect.DISCARD)
                 .start();
         try {
-            await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertThat(Resources.toString(page, UTF_8))
-                    .containsPattern("tarn_ingest_backlog_messages\\{.*ingest-watched.*} 0.0")
-                    .containsPattern("tarn_ingest_writes_total\\{.*} 3.0")
-                    .containsPattern("tarn_ingest_behind_seconds\\{.*} \\d\\.")
-                    .containsPattern("tarn_release\\{.*release=\"\\d"));
+            await().atMost(PATIENCE)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(Resources.toString(page, UTF_8))
+                            .containsPattern("tarn_ingest_backlog_messages\\{.*ingest-watched.*} 0.0")
+                            .containsPattern("tarn_ingest_writes_total\\{.*} 3.0")
+                            .containsPattern("tarn_ingest_behind_seconds\\{.*} \\d\\.")
+                            .containsPattern("tarn_release\\{.*release=\"\\d"));
             await().atMost(PATIENCE).untilAsserted(() -> {
                 IntStream.range(0, 20).forEach(_ -> send(name, "{\"id\":2}", change("u", 2, 7)));
                 JsonNode status = cluster.tarn("status");
-                assertThat(status.path("hot_written_keys")).anyMatch(row -> row.path("dataset").asText().equals(name) && row.path("key").asText().equals("2"));
-                assertThat(status.path("traffic")).anyMatch(row -> row.path("dataset").asText().equals(name) && row.path("writes_per_second").asInt() > 0);
+                assertThat(status.path("hot_written_keys"))
+                        .anyMatch(row -> row.path("dataset").asText().equals(name)
+                                && row.path("key").asText().equals("2"));
+                assertThat(status.path("traffic"))
+                        .anyMatch(row -> row.path("dataset").asText().equals(name)
+                                && row.path("writes_per_second").asInt() > 0);
             });
         } finally {
             feed.destroyForcibly().waitFor();
@@ -152,7 +158,10 @@ class IngestIT {
     }
 
     private static byte[] change(String operation, int id, int n) {
-        return "{'op':'%s','before':null,'after':{'id':%d,'n':%d},'source':{}}".formatted(operation, id, n).replace('\'', '"').getBytes(UTF_8);
+        return "{'op':'%s','before':null,'after':{'id':%d,'n':%d},'source':{}}"
+                .formatted(operation, id, n)
+                .replace('\'', '"')
+                .getBytes(UTF_8);
     }
 
     @Test

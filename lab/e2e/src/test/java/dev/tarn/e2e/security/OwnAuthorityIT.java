@@ -45,27 +45,39 @@ class OwnAuthorityIT {
         assertThat(init(plain, "other.pem").stderr()).contains("CA:TRUE");
         assertThat(init(plain, "authority.pem").exitCode()).isZero();
         try (TestCluster cluster = plain.reopen()) {
-            assertThat(cluster.run("security", "new-ca", "--authority", dir + "/authority.pem").stderr())
+            assertThat(cluster.run("security", "new-ca", "--authority", dir + "/authority.pem")
+                            .stderr())
                     .contains("trusted already");
             cluster.tarn("security", "user", "privacy", "--erase", "members");
             cluster.local().up();
             cluster.tarn("dataset", "create", "members", "--key=id", "--partitions=1");
-            cluster.tarn("push", "members", Files.writeString(dir.resolve("rows.csv"), "id,n\nann,1\nbob,2\ncy,3\n").toString());
+            cluster.tarn(
+                    "push",
+                    "members",
+                    Files.writeString(dir.resolve("rows.csv"), "id,n\nann,1\nbob,2\ncy,3\n")
+                            .toString());
             cluster.tarn("dataset", "set", "members", "--keep=3");
 
-            assertThat(cluster.run("--user=privacy", "erase", "members", "ann").exitCode()).isZero();
-            assertThat(cluster.run("--user=privacy", "get", "members", "bob").stderr()).contains("lacks the read right");
-            assertThat(cluster.run("--user=privacy", "rollback", "members").stderr()).contains("lacks the admin right");
+            assertThat(cluster.run("--user=privacy", "erase", "members", "ann").exitCode())
+                    .isZero();
+            assertThat(cluster.run("--user=privacy", "get", "members", "bob").stderr())
+                    .contains("lacks the read right");
+            assertThat(cluster.run("--user=privacy", "rollback", "members").stderr())
+                    .contains("lacks the admin right");
 
             Path users = cluster.file().resolveSibling("security/users");
             String curl = "curl -sS --fail --noproxy '*' --cacert root.crt ";
             CommandResult overHttp = shell(curl + "-H \"Authorization: Bearer $(<" + users + "/privacy.password)\""
-                    + " --json '{\"keys\":[\"bob\"]}' " + cluster.gateway("east").resolve("/v1/datasets/members/erase"));
+                    + " --json '{\"keys\":[\"bob\"]}' "
+                    + cluster.gateway("east").resolve("/v1/datasets/members/erase"));
             assertThat(overHttp.exitCode()).as("%s", overHttp).isZero();
 
-            LocalNode server = cluster.local().nodes(node -> node.role() == Role.SERVER).getFirst();
+            LocalNode server =
+                    cluster.local().nodes(node -> node.role() == Role.SERVER).getFirst();
             String metrics = " https://127.0.0.1:" + server.config().metricsPort() + "/metrics";
-            assertThat(shell(curl + "--cert " + users + "/privacy.pem" + metrics).stdout()).contains("tarn_release");
+            assertThat(shell(curl + "--cert " + users + "/privacy.pem" + metrics)
+                            .stdout())
+                    .contains("tarn_release");
             assertThat(shell(curl + "--cert other.pem" + metrics).exitCode()).isNotZero();
 
             assertThat(auditOf(cluster, Role.CONTROLLER))
@@ -76,12 +88,14 @@ class OwnAuthorityIT {
                             "user=privacy change=erase dataset=members keys=1 outcome=done",
                             "user=privacy change=roll_back_from dataset=members outcome=FORBIDDEN")
                     .doesNotContain("ann", "bob");
-            assertThat(auditOf(cluster, Role.GATEWAY)).contains("user=privacy change=erase dataset=members outcome=done");
+            assertThat(auditOf(cluster, Role.GATEWAY))
+                    .contains("user=privacy change=erase dataset=members outcome=done");
         }
     }
 
     private CommandResult init(TestCluster cluster, String authority) {
-        return cluster.run("security", "init", "--authority", dir.resolve(authority).toString());
+        return cluster.run(
+                "security", "init", "--authority", dir.resolve(authority).toString());
     }
 
     private static String auditOf(TestCluster cluster, Role role) throws IOException {

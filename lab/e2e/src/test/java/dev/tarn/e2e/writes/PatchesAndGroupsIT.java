@@ -254,10 +254,11 @@ class PatchesAndGroupsIT {
         }
         cluster.tarn("group", "create", "towers", "left", "right");
         assertThat(cluster.run("rollback", "left").stderr()).contains("tarn rollback towers");
-        assertThat(cluster.run("push", "left", model("m0"), "--label=m0").stdout()).contains("is held", "tarn activate towers");
-cluster.tarn("abort", "left");
-assertThat(cluster.run("versions", "towers").stdout()).contains("left:", "right:", "m0");
-assertThat(cluster.run("dataset", "set", "left").stdout()).contains("TTL", "7 d", "30 d");
+        assertThat(cluster.run("push", "left", model("m0"), "--label=m0").stdout())
+                .contains("is held", "tarn activate towers");
+        cluster.tarn("abort", "left");
+        assertThat(cluster.run("versions", "towers").stdout()).contains("left:", "right:", "m0");
+        assertThat(cluster.run("dataset", "set", "left").stdout()).contains("TTL", "7 d", "30 d");
 
         AtomicBoolean reading = new AtomicBoolean(true);
         CompletableFuture<Multiset<String>> seen = CompletableFuture.supplyAsync(() -> readModels(reading));

@@ -1,6 +1,5 @@
 package dev.tarn.gateway.http;
 
-import dev.tarn.security.Audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import dev.tarn.gateway.datasets.PermittedDatasets;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
+import dev.tarn.security.Audit;
 import dev.tarn.security.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
@@ -176,9 +176,10 @@ final class HttpRouter {
         CompletableFuture<Void> held = tree.tryHold(treeBytes)
                 ? completedFuture(null)
                 : tree.awaitHold(treeBytes).whenCompleteAsync((_, _) -> {}, channel.eventLoop());
-Supplier<CompletableFuture<HttpReply>> attempt = () -> invoke(caller, dataset, parse(body), head, parser);
-boolean audited = !CHANGE_NOTHING.contains(call) && !call.equals("write");
-        return held.thenComposeAsync(_ -> audited ? Audit.ofRequest(caller, call, dataset, attempt) : attempt.get(), parser)
+        Supplier<CompletableFuture<HttpReply>> attempt = () -> invoke(caller, dataset, parse(body), head, parser);
+        boolean audited = !CHANGE_NOTHING.contains(call) && !call.equals("write");
+        return held.thenComposeAsync(
+                        _ -> audited ? Audit.ofRequest(caller, call, dataset, attempt) : attempt.get(), parser)
                 .whenComplete((_, _) -> tree.hold(0));
     }
 

@@ -55,7 +55,9 @@ public final class Catalog {
     /** Of the datasets that were read or written lately. */
     public List<DatasetTraffic> traffic(long nowMs) {
         return datasets.entrySet().stream()
-                .map(entry -> entry.getValue().writes().addTo(entry.getValue().reads().traffic(entry.getKey(), nowMs), entry.getKey(), nowMs))
+                .map(entry -> entry.getValue()
+                        .writes()
+                        .addTo(entry.getValue().reads().traffic(entry.getKey(), nowMs), entry.getKey(), nowMs))
                 .filter(traffic -> traffic.getKeysPerSecond() + traffic.getWritesPerSecond() > 0)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package dev.tarn.server.replication;
 
-import dev.tarn.server.replica.DatasetWrites;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.MarkRecords;
@@ -20,6 +19,7 @@ import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.replica.DatasetWrites;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.stream.StreamState;
 import dev.tarn.store.stream.StreamStore;

@@ -1,6 +1,5 @@
 package dev.tarn.server.replication;
 
-import dev.tarn.server.replica.DatasetWrites;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -23,6 +22,7 @@ import dev.tarn.server.count.WatchedKeys;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.WriteEncoder;
 import dev.tarn.server.layer.CheckpointRows;
+import dev.tarn.server.replica.DatasetWrites;
 import dev.tarn.server.rows.LayerComparison;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.RowCursor;
@@ -257,7 +257,8 @@ public final class StreamWriter {
     }
 
     /** @param counter is shown each write of this replica's keys */
-    synchronized Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent, @Nullable DatasetWrites counter) {
+    synchronized Written write(
+            List<LogRecord> records, RecordScreen screen, boolean schemasCurrent, @Nullable DatasetWrites counter) {
         show();
         List<String> skipped = new ArrayList<>();
         WriteEncoder encoder = new WriteEncoder(screen.dataset());
@@ -305,7 +306,9 @@ public final class StreamWriter {
     }
 
     private static boolean isWrite(StreamRecord record) {
-        return !record.hasHeartbeat() && !record.hasErased() && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
+        return !record.hasHeartbeat()
+                && !record.hasErased()
+                && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
     }
 
     private static Optional<StreamRecord> check(
@@ -370,7 +373,7 @@ public final class StreamWriter {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
-boolean isWrite = isWrite(record);
+            boolean isWrite = isWrite(record);
             // The log has the bytes even of a write that doesn't count.
             boolean isErased = isWrite && erased.keepsOut(record.getKey(), logged.offset());
             if (record.getCarriedIdsCount() > 0) {

@@ -1,8 +1,5 @@
 package dev.tarn.server.send;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tarn.store.io.Libc;
@@ -10,7 +7,10 @@ import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands memory to a socket by reference, through a pipe. The kernel then allocates no pages for it and copies nothing,
@@ -80,7 +80,7 @@ final class SplicePipe implements AutoCloseable {
     /** What stayed would go to the next socket. */
     private void empty(long bytes) {
         if (Libc.splice(ends[0].intValue(), discard.intValue(), bytes) != bytes) {
-warn("a pipe could not be emptied");
+            warn("a pipe could not be emptied");
             close();
         }
     }

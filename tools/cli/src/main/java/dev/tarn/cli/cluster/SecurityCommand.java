@@ -1,7 +1,5 @@
 package dev.tarn.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
@@ -23,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -45,10 +45,10 @@ public final class SecurityCommand {
 
     /** Makes what the cluster lacks to be secure, and has its file say so. */
     static SecurityFolder secure(Path clusterFile) throws IOException {
-return secure(clusterFile, null);
-}
+        return secure(clusterFile, null);
+    }
 
-private static SecurityFolder secure(Path clusterFile, @Nullable Path given) throws IOException {
+    private static SecurityFolder secure(Path clusterFile, @Nullable Path given) throws IOException {
         ClusterConfig cluster = ClusterFile.read(clusterFile);
         try {
             if (cluster.security() != null) {
@@ -109,15 +109,19 @@ private static SecurityFolder secure(Path clusterFile, @Nullable Path given) thr
     }
 
     static final class GivenAuthority {
-        @Option(names = "--authority", paramLabel = "FILE", description = "Sign with this authority of your organisation's. The file has its key, its certificate and their chain, in PEM. Default: make one.")
+        @Option(
+                names = "--authority",
+                paramLabel = "FILE",
+                description =
+                        "Sign with this authority of your organisation's. The file has its key, its certificate and their chain, in PEM. Default: make one.")
         @Nullable
         Path file;
     }
 
     @Command(name = "init", description = "Make the authority, the user admin, and each certificate that a node lacks.")
     static final class Init extends Subcommand {
-@Mixin
-GivenAuthority given;
+        @Mixin
+        GivenAuthority given;
 
         @Override
         protected void run() throws IOException {
@@ -184,7 +188,7 @@ GivenAuthority given;
                         .put("name", name)
                         .put("read", String.join(",", user.rights().read()))
                         .put("write", String.join(",", user.rights().write()))
-.put("erase", String.join(",", user.rights().erase()))
+                        .put("erase", String.join(",", user.rights().erase()))
                         .put("admin", String.join(",", user.rights().admin()))
                         .put("credentials", user.credentials().size());
                 users.add(entry);
@@ -207,8 +211,8 @@ GivenAuthority given;
 
     @Command(name = "new-ca", description = "Add the authority that signs from now on. Older ones are still trusted.")
     static final class NewAuthority extends Change {
-@Mixin
-GivenAuthority given;
+        @Mixin
+        GivenAuthority given;
 
         @Override
         String apply(Authority authority) throws IOException, GeneralSecurityException {

@@ -95,14 +95,16 @@ public final class StatusCommand extends Subcommand {
                                 "traffic",
                                 "dataset",
                                 "region",
-                                "keys_per_second", "writes_per_second",
+                                "keys_per_second",
+                                "writes_per_second",
                                 "read_p99_micros",
                                 "lag_ms",
                                 "disk_bytes")
                         .addAll(overview.path("traffic")),
                 new Listing("hot keys", "dataset", "region", "key", "reads_per_second")
                         .addAll(overview.path("hot_keys")),
-new Listing("hot written keys", "dataset", "region", "key", "writes_per_second").addAll(overview.path("hot_written_keys")),
+                new Listing("hot written keys", "dataset", "region", "key", "writes_per_second")
+                        .addAll(overview.path("hot_written_keys")),
                 new Listing("pushes", "dataset", "push", "stage", "region", "bytes", "ready_replicas", "replicas")
                         .addAll(overview.path("pushes")),
                 new Listing("rebuilds", "server", "dataset", "partition", "bytes", "expected_bytes")

@@ -1,15 +1,15 @@
 package dev.tarn.cli.dataset;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.rules.DatasetSettings;
-import dev.tarn.protocol.rules.ErasureRules;
 import static dev.tarn.client.TarnClient.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Listing;
 import dev.tarn.client.Admin;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.rules.DatasetSettings;
+import dev.tarn.protocol.rules.ErasureRules;
 import dev.tarn.status.DatasetRows;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -32,14 +32,28 @@ final class SetCommand extends AdminCommand {
     @Override
     protected void run(Admin admin) {
         SetSettings change = flags.given(name);
-Dataset dataset = await(change.equals(SetSettings.getDefaultInstance()) ? admin.describe(name) : admin.setSettings(name, change));
-ObjectNode summary = DatasetRows.summary(dataset);
-ObjectNode inForce = summary.deepCopy()
- .put("checkpoint_ms", DatasetSettings.checkpointMs(dataset))
- .put("purge_within_ms", ErasureRules.purgeMs(dataset));
-if (dataset.getSpec().getTtlMs() == 0) {
-inForce.remove("ttl_ms");
-}
-print(summary, new Listing("settings", "name", "keep", "checkpoint_ms", "retire_after_ms", "purge_within_ms", "ttl_ms", "home").addAll(List.of(inForce)));
+        Dataset dataset = await(
+                change.equals(SetSettings.getDefaultInstance())
+                        ? admin.describe(name)
+                        : admin.setSettings(name, change));
+        ObjectNode summary = DatasetRows.summary(dataset);
+        ObjectNode inForce = summary.deepCopy()
+                .put("checkpoint_ms", DatasetSettings.checkpointMs(dataset))
+                .put("purge_within_ms", ErasureRules.purgeMs(dataset));
+        if (dataset.getSpec().getTtlMs() == 0) {
+            inForce.remove("ttl_ms");
+        }
+        print(
+                summary,
+                new Listing(
+                                "settings",
+                                "name",
+                                "keep",
+                                "checkpoint_ms",
+                                "retire_after_ms",
+                                "purge_within_ms",
+                                "ttl_ms",
+                                "home")
+                        .addAll(List.of(inForce)));
     }
 }

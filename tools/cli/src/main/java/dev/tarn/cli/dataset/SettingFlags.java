@@ -20,7 +20,8 @@ final class SettingFlags {
     @Option(
             names = "--checkpoint",
             paramLabel = "AGE",
-            description = "After this long without a push, fold the stream into the served version's files. Default: 7d.")
+            description =
+                    "After this long without a push, fold the stream into the served version's files. Default: 7d.")
     @Nullable
     Duration checkpoint;
 

@@ -1,17 +1,16 @@
 package dev.tarn.cli.node;
 
-import com.google.common.net.HostAndPort;
-import dev.tarn.cli.Tarn;
-import io.micrometer.core.instrument.Tags;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
+import dev.tarn.cli.Tarn;
 import dev.tarn.net.ConnectionLimit;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -21,6 +20,7 @@ import dev.tarn.protocol.config.SecurityConfig;
 import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -45,7 +45,10 @@ public final class MonitoringServer implements Closeable {
     private volatile BooleanSupplier ready = () -> false;
 
     MonitoringServer(NodeConfig node, @Nullable SecurityConfig security) {
-        this(HostAndPort.fromParts(node.listen(), node.metricsPort()), Tags.of("node", node.name(), "role", node.role().toString(), "region", node.region()), security);
+        this(
+                HostAndPort.fromParts(node.listen(), node.metricsPort()),
+                Tags.of("node", node.name(), "role", node.role().toString(), "region", node.region()),
+                security);
         if (node.role() == Role.LOG || node.role() == Role.SERVER) {
             File dir = new File(node.dir());
             Gauge.builder("tarn.disk.free.bytes", dir::getUsableSpace).register(registry);
@@ -63,7 +66,7 @@ public final class MonitoringServer implements Closeable {
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
-Gauge.builder("tarn.release", () -> 1).tag("release", Tarn.release()).register(registry);
+        Gauge.builder("tarn.release", () -> 1).tag("release", Tarn.release()).register(registry);
         Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
         if (tls != null) {
             Gauge.builder("tarn.certificate.expiry", tls::expirySeconds)
@@ -105,9 +108,7 @@ Gauge.builder("tarn.release", () -> 1).tag("release", Tarn.release()).register(r
             return https;
         } catch (IOException e) {
             throw new TarnException(
-                    ErrorCode.UNAVAILABLE,
-                    "Can't listen on " + where + " for monitoring: " + e.getMessage(),
-                    e);
+                    ErrorCode.UNAVAILABLE, "Can't listen on " + where + " for monitoring: " + e.getMessage(), e);
         }
     }
 

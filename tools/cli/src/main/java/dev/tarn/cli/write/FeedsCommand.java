@@ -1,9 +1,5 @@
 package dev.tarn.cli.write;
 
-import dev.tarn.input.kafka.FeedLag;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Map;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,12 +7,16 @@ import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
+import dev.tarn.input.kafka.FeedLag;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +34,10 @@ public final class FeedsCommand extends Subcommand {
     @Nullable
     String forget;
 
-    @Option(names = "--brokers", paramLabel = "HOST:PORT[,...]", description = "Ask this Kafka cluster how far each topic's feed is behind.")
+    @Option(
+            names = "--brokers",
+            paramLabel = "HOST:PORT[,...]",
+            description = "Ask this Kafka cluster how far each topic's feed is behind.")
     @Nullable
     String brokers;
 
@@ -52,9 +55,10 @@ public final class FeedsCommand extends Subcommand {
             if (forget != null) {
                 forget(client, forget);
             }
-            Listing feeds = new Listing("feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "backlog", "behind_ms");
-Dataset dataset = await(client.admin().describe(name));
-for (Feed feed : dataset.getFeedsList()) {
+            Listing feeds = new Listing(
+                    "feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "backlog", "behind_ms");
+            Dataset dataset = await(client.admin().describe(name));
+            for (Feed feed : dataset.getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
                     ObjectNode row = Output.object()
                             .put("name", feed.getName())
@@ -65,9 +69,9 @@ for (Feed feed : dataset.getFeedsList()) {
                             .put("unfinished", feed.getUnfinished())
                             .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
-if (kafka != null) {
-FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
-}
+                    if (kafka != null) {
+                        FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
+                    }
                     feeds.add(row);
                 }
             }
@@ -77,7 +81,9 @@ FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
 
     private static void show(FeedLag lag, ObjectNode row) {
         row.put("backlog", lag.messages());
-        lag.caughtUpMs().ifPresent(time -> row.put("behind_ms", lag.messages() == 0 ? 0 : Math.max(0, System.currentTimeMillis() - time)));
+        lag.caughtUpMs()
+                .ifPresent(time ->
+                        row.put("behind_ms", lag.messages() == 0 ? 0 : Math.max(0, System.currentTimeMillis() - time)));
     }
 
     private void forget(TarnClient client, String feedName) {

@@ -1,27 +1,24 @@
 package dev.tarn.cli.write;
 
-import com.google.common.net.HostAndPort;
-import dev.tarn.cli.node.MonitoringServer;
-import io.micrometer.core.instrument.Tags;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.TextFile;
+import dev.tarn.cli.node.MonitoringServer;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.kafka.Ingest;
 import dev.tarn.input.kafka.SchemaRegistry;
 import dev.tarn.records.Schemas;
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.avro.Schema;
@@ -114,11 +111,17 @@ public final class IngestCommand extends Subcommand {
                     + " but a dataset with --order-by stops at it.")
     Ingest.@Nullable Tombstones tombstones;
 
-    @Option(names = "--unwrap", paramLabel = "debezium", description = "Values are Debezium's change events. Save their rows and deletes.")
+    @Option(
+            names = "--unwrap",
+            paramLabel = "debezium",
+            description = "Values are Debezium's change events. Save their rows and deletes.")
     @Nullable
     Envelope unwrap;
 
-    @Option(names = "--metrics", paramLabel = "[HOST:]PORT", description = "Serve /metrics here, without TLS. The default host is 127.0.0.1.")
+    @Option(
+            names = "--metrics",
+            paramLabel = "[HOST:]PORT",
+            description = "Serve /metrics here, without TLS. The default host is 127.0.0.1.")
     @Nullable
     String metrics;
 
@@ -129,8 +132,8 @@ public final class IngestCommand extends Subcommand {
     WriteFlags writes;
 
     enum Envelope {
-DEBEZIUM
-}
+        DEBEZIUM
+    }
 
     static final class Offsets implements ITypeConverter<Ingest.Switch> {
         @Override
@@ -170,7 +173,9 @@ DEBEZIUM
                 skipBad,
                 ignoreUnknown,
                 once,
-fromBeginning, confirm.checks(), unwrap != null);
+                fromBeginning,
+                confirm.checks(),
+                unwrap != null);
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
         // Stopping between batches spares the next run sending the last one again.
@@ -178,12 +183,13 @@ fromBeginning, confirm.checks(), unwrap != null);
             stop.set(true);
             var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);
         }));
-        try (MonitoringServer monitoring = monitoring(); TarnClient client = connect()) {
+        try (MonitoringServer monitoring = monitoring();
+                TarnClient client = connect()) {
             Ingest ingest = new Ingest(client, name, options);
             note("Feeding " + name + " from " + topic + ".");
-if (monitoring != null) {
-monitoring.setReadiness(() -> !stop.get());
-}
+            if (monitoring != null) {
+                monitoring.setReadiness(() -> !stop.get());
+            }
             report(ingest.run(stop::get, monitoring == null ? null : monitoring.registry()));
         } finally {
             stopped.countDown();

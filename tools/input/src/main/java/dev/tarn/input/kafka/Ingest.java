@@ -1,6 +1,5 @@
 package dev.tarn.input.kafka;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
@@ -13,6 +12,7 @@ import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.Replays;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -90,7 +90,7 @@ public final class Ingest {
             boolean once,
             boolean fromBeginning,
             Confirmed confirmed,
- boolean debezium) {}
+            boolean debezium) {}
 
     /** Messages read, of which some were skipped, and writes saved.  */
     public record Counts(long messages, long skipped, long writes) {}
@@ -105,8 +105,8 @@ public final class Ingest {
     public Ingest(TarnClient client, String name, Options options) {
         dataset = await(client.admin().describe(name));
         if (options.debezium) {
- requireUnwrappable(dataset, options);
-}
+            requireUnwrappable(dataset, options);
+        }
         // An unfit schema is refused now. A fit one is registered only with a message that it can write.
         var _ = Screen.plan(dataset, options.rules, options.avroSchemas);
         this.options = options;
@@ -121,12 +121,19 @@ public final class Ingest {
 
     private static void requireUnwrappable(Dataset dataset, Options options) {
         WriteRules rules = options.rules;
-        if (dataset.getSpec().getKeyColumnsCount() == 0 || !dataset.getSpec().getOrderBy().isEmpty()) {
-            throw new TarnException(ErrorCode.INVALID, "--unwrap needs a dataset of records without --order-by, since a"
-                    + " delete's event may have nothing but its key. The topic has each key's changes in their order");
+        if (dataset.getSpec().getKeyColumnsCount() == 0
+                || !dataset.getSpec().getOrderBy().isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "--unwrap needs a dataset of records without --order-by, since a"
+                            + " delete's event may have nothing but its key. The topic has each key's changes in their order");
         }
-        if (rules.merges() || rules.id() != null || rules.mode() == WriteRules.Mode.DELETE || !options.avroSchemas.isEmpty()) {
-            throw new TarnException(ErrorCode.INVALID, "--unwrap doesn't go with --add, --append, --id, --delete or --avro");
+        if (rules.merges()
+                || rules.id() != null
+                || rules.mode() == WriteRules.Mode.DELETE
+                || !options.avroSchemas.isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "--unwrap doesn't go with --add, --append, --id, --delete or --avro");
         }
     }
 
@@ -186,9 +193,9 @@ public final class Ingest {
                         endsMs = nowMs;
                     }
                     feed.step(ends, endsMs);
-if (meters != null) {
-meters.show(sink.counts(writes + feed.writes()));
-}
+                    if (meters != null) {
+                        meters.show(sink.counts(writes + feed.writes()));
+                    }
                     if (options.once && feed.hasSaved(ends)) {
                         sink.requireCurrent();
                         break;

@@ -52,11 +52,11 @@ final class MessageDecoder {
             List<Schema> avroSchemas,
             @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keyFormat,
-boolean debezium,
+            boolean debezium,
             Neighbours neighbours) {
         this.writes = writes;
         this.flag = flag;
-this.debezium = debezium;
+        this.debezium = debezium;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.VALUE);
         this.keys = new MessageKeys(keyFormat, registry, avro != null);

@@ -89,7 +89,7 @@ final class Screen {
                 options.avroSchemas(),
                 options.registry(),
                 options.keys(),
-options.debezium(),
+                options.debezium(),
                 neighbours);
         badRuns = new BadRuns(
                 neighbours,
@@ -196,7 +196,8 @@ options.debezium(),
             stopUnless(
                     Check.EMPTY_ROWS,
                     message,
-                    "the value is an envelope with the fields " + show(known) + ", and no row. For Debezium, add --unwrap debezium. Otherwise have its producer unwrap"
+                    "the value is an envelope with the fields " + show(known)
+                            + ", and no row. For Debezium, add --unwrap debezium. Otherwise have its producer unwrap"
                             + " it, as Kafka Connect's schemas.enable=false does. If"
                             + " it is a row after all, add ");
         }

@@ -1,8 +1,5 @@
 package dev.tarn.input.kafka;
 
-import java.util.Locale;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -28,6 +26,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -37,6 +36,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RangeAssignor;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -139,8 +139,10 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
     FeedLag lag() {
         List<TopicPartition> sources = first(currentPartitions());
         // What an open transaction holds back is no backlog.
-        IsolationLevel level = IsolationLevel.valueOf(
-                String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG)).strip().toUpperCase(Locale.ROOT));
+        IsolationLevel level =
+                IsolationLevel.valueOf(String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
+                        .strip()
+                        .toUpperCase(Locale.ROOT));
         long askedMs = System.currentTimeMillis();
         return FeedLag.of(
                 topic,
@@ -250,7 +252,8 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
     }
 
     private List<Long> offsets(List<TopicPartition> sources, OffsetSpec which, IsolationLevel level) {
-        var found = ask(admin.listOffsets(Maps.toMap(sources, _ -> which), new ListOffsetsOptions(level)).all());
+        var found = ask(admin.listOffsets(Maps.toMap(sources, _ -> which), new ListOffsetsOptions(level))
+                .all());
         return sources.stream()
                 .map(source -> requireNonNull(found.get(source)).offset())
                 .toList();

@@ -1,6 +1,5 @@
 package dev.tarn.input.kafka;
 
-import dev.tarn.push.write.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
@@ -120,7 +120,8 @@ class MessageDecoderTest {
                 new FlagCheck(DATASET, WriteRules.WHOLE_ROWS, false),
                 List.of(),
                 null,
-                keys, debezium,
+                keys,
+                debezium,
                 (_, action) -> neighbours.forEach(action));
     }
 

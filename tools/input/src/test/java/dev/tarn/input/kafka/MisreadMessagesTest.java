@@ -265,7 +265,8 @@ class MisreadMessagesTest implements Screen.Schemas {
                 true,
                 false,
                 false,
-                confirmed, false);
+                confirmed,
+                false);
 
         Screen screen = new Screen(
                 options,

@@ -286,7 +286,8 @@ class RegistryTest implements Screen.Schemas {
                 ignoreUnknown,
                 false,
                 false,
-                Confirmed.NONE, false);
+                Confirmed.NONE,
+                false);
         return new Screen(
                 options, dataset, this, (_, action) -> neighbours.forEach(action), IncidentsTest.of(Confirmed.NONE));
     }

@@ -45,7 +45,8 @@ class ScreenTest implements Screen.Schemas {
             false,
             false,
             false,
-            Confirmed.NONE, false);
+            Confirmed.NONE,
+            false);
 
     private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE));
     private int catchUps;
@@ -275,7 +276,8 @@ class ScreenTest implements Screen.Schemas {
                 true,
                 false,
                 false,
-                Confirmed.NONE, false);
+                Confirmed.NONE,
+                false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}, IncidentsTest.of(Confirmed.NONE))
                         .decode(tombstone))
@@ -342,7 +344,8 @@ class ScreenTest implements Screen.Schemas {
                         ignoreUnknown,
                         false,
                         false,
-                        Confirmed.NONE, false),
+                        Confirmed.NONE,
+                        false),
                 dataset,
                 new Screen.Schemas() {
                     @Override
