@@ -17,7 +17,7 @@ class ListingTest {
                 DISK BYTES  P99      LAG
                 0 B         0.25 ms  12.5 s
                 1 MB        0 ms     unknown
-                1.23 TB     -        120 min""");
+                1.23 TB     -        2 h""");
         assertThat(load.document().at("/load/1/disk_bytes").asLong()).isEqualTo(999_999);
     }
 }

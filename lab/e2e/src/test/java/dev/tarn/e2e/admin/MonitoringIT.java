@@ -103,6 +103,33 @@ class MonitoringIT {
         }
     }
 
+    @Test
+    void aDatasetsWritesAndItsMostWrittenKeyShowInEveryRegion() {
+        cluster.tarn("dataset", "create", "written", "--bytes", "--partitions", "2");
+        cluster.tarn("dataset", "create", "idle", "--bytes", "--partitions", "2");
+        cluster.cut("idle");
+        AtomicInteger cold = new AtomicInteger();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "west")) {
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofMillis(5))
+                    .untilAsserted(() -> {
+                        for (String key : List.of("hot", "cold" + cold.incrementAndGet())) {
+                            client.raw("written").put(key.getBytes(UTF_8), new byte[1]);
+                        }
+                        JsonNode overview = overview();
+                        assertThat(overview.get("hot_written_keys"))
+                                .filteredOn(row -> row.get("dataset").asText().equals("written"))
+                                .extracting(row -> row.get("key").asText())
+                                .containsExactly("\"hot\"", "\"hot\"", "\"hot\"");
+                        assertThat(overview.get("traffic"))
+                                .filteredOn(row -> row.get("writes_per_second").asLong() > 0)
+                                .extracting(row -> row.get("dataset").asText())
+                                .contains("written")
+                                .doesNotContain("idle");
+                    });
+        }
+    }
+
     private JsonNode overview() throws IOException {
         return new ObjectMapper().readTree(fetch(cluster.gateway("east").resolve("/v1/status")));
     }

@@ -33,7 +33,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -109,7 +108,7 @@ class IngestIT {
     }
 
     @Test
-    void showsItsBacklogAndItsWritesWhileItUnwrapsChangeEvents() throws Exception {
+    void showsItsBacklogWhileItUnwrapsChangeEvents() throws Exception {
         String name = create("ingest-watched");
         send(name, "{\"id\":1}", change("r", 1, 1));
         send(name, "{\"id\":2}", change("c", 2, 1));
@@ -141,20 +140,11 @@ class IngestIT {
                             .containsPattern("tarn_ingest_writes_total\\{.*} 3.0")
                             .containsPattern("tarn_ingest_behind_seconds\\{.*} \\d\\.")
                             .containsPattern("tarn_release\\{.*release=\"\\d"));
-            await().atMost(PATIENCE).untilAsserted(() -> {
-                IntStream.range(0, 20).forEach(_ -> send(name, "{\"id\":2}", change("u", 2, 7)));
-                JsonNode status = cluster.tarn("status");
-                assertThat(status.path("hot_written_keys"))
-                        .anyMatch(row -> row.path("dataset").asText().equals(name)
-                                && row.path("key").asText().equals("2"));
-                assertThat(status.path("traffic"))
-                        .anyMatch(row -> row.path("dataset").asText().equals(name)
-                                && row.path("writes_per_second").asInt() > 0);
-            });
         } finally {
             feed.destroyForcibly().waitFor();
         }
-        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':2,'n':7}");
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(Exports.rows(cluster, name)).containsExactly("{'id':2,'n':7}"));
     }
 
     private static byte[] change(String operation, int id, int n) {

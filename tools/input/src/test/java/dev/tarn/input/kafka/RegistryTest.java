@@ -14,6 +14,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.DatasetCodec;
@@ -67,6 +68,7 @@ class RegistryTest implements Screen.Schemas {
     private final Map<String, String> byQuery = new ConcurrentHashMap<>();
     private final List<ConsumerRecord<byte[], byte[]>> neighbours = new ArrayList<>();
     private HttpServer server;
+    private boolean debezium;
     private Confirmed confirmed = Confirmed.NONE;
     private Map<String, String> settings = Map.of("basic.auth.user.info", "a:b");
     private Dataset dataset = Dataset.newBuilder()
@@ -269,6 +271,29 @@ class RegistryTest implements Screen.Schemas {
         assertThat(dataset.getSchemasList()).hasSize(2);
     }
 
+    @Test
+    void aChangeEventGivesTheDatasetTheSchemaOfItsRow() {
+        String envelope =
+                "{'type':'record','name':'E','fields':[{'name':'after','type':['null',%s]},{'name':'op','type':'string'}]}";
+        byQuery.put("/schemas/ids/20?subject=t-value", entry(envelope.formatted(ROW.formatted(N)), ""));
+        debezium = true;
+        Screen screen = screen(null, false);
+        byte[] key = {'7'};
+
+        assertThat(screen.decode(message(key, framed(20, 2, 14, 2, 2, 'c')))
+                        .getFirst()
+                        .write()
+                        .record()
+                        .hasPut())
+                .isTrue();
+        assertThat(dataset.getSchemasList()).singleElement().asString().doesNotContain("after");
+        assertThat(screen.decode(message(key, framed(20, 0, 2, 'd')))
+                        .getFirst()
+                        .write()
+                        .record())
+                .isEqualTo(Change.delete(key).write().record());
+    }
+
     private Screen screen(KeyFormat keys, boolean ignoreUnknown) {
         SchemaRegistry registry =
                 new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings, confirmed);
@@ -287,7 +312,7 @@ class RegistryTest implements Screen.Schemas {
                 false,
                 false,
                 Confirmed.NONE,
-                false);
+                debezium);
         return new Screen(
                 options, dataset, this, (_, action) -> neighbours.forEach(action), IncidentsTest.of(Confirmed.NONE));
     }
