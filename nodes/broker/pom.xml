@@ -60,5 +60,11 @@
       <artifactId>metrics-core</artifactId>
       <version>2.2.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.mockito</groupId>
+      <artifactId>mockito-subclass</artifactId>
+      <version>5.21.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -29,6 +29,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.partition.AlterPartitionListener;
@@ -45,6 +46,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.collection.Seq;
 import scala.jdk.javaapi.OptionConverters;
 
 /**
@@ -76,6 +78,8 @@ final class GuardedPartition extends Partition implements NoteWaiter {
 
     private volatile @Nullable Spread last;
     private volatile @Nullable NewEpoch led;
+    /** Of the metadata that Kafka's one thread for it is applying. */
+    private int heardEpoch = -1;
 
     GuardedPartition(
             TopicPartition partition,
@@ -142,7 +146,27 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         if (!KafkaLayout.isBatch(topic())) {
             var _ = writeEpoch();
         }
+        heardEpoch = state.partitionEpoch;
         return super.makeLeader(state, isNew, saved, topicId, dirId);
+    }
+
+    /**
+     * Kafka forgets a change that it has asked for whenever metadata comes. But only a later epoch settles that request. Until then
+     * the controller may add the copy and elect it, so saves must wait for it. Kafka holds its write lock here.
+     */
+    @Override
+    public void updateAssignmentAndIsr(
+            Seq<Object> copies,
+            boolean leads,
+            scala.collection.immutable.Set<Object> inSync,
+            Seq<Object> adding,
+            Seq<Object> removing,
+            LeaderRecoveryState recovery) {
+        PartitionState asked = partitionState();
+        super.updateAssignmentAndIsr(copies, leads, inSync, adding, removing, recovery);
+        if (leads && asked.isInflight() && heardEpoch == getPartitionEpoch()) {
+            partitionState_$eq(asked);
+        }
     }
 
     /** Completes once the epoch in which it last began to lead is on disk. */
