@@ -287,3 +287,20 @@ def test_a_group_changes_its_model_in_one_step(client: tarn.Client) -> None:
     with pytest.raises(tarn.TarnError, match="no earlier push"):
         client.rollback_group("python-towers", if_version=first + 1)
     assert client.rollback_group("python-towers", if_version=first + 1, to=first) == first + 2
+
+
+def test_a_read_names_its_version_and_is_traced(client: tarn.Client, create: Create) -> None:
+    rows = client.records(create(id="long", vector=FLOATS)).session()
+    rows.put(1, {"vector": [1.0]})
+    version = rows.get(1).version
+    value = rows.get(1, version=version, trace=True, timeout=30)
+    (arrays,) = client.get_arrays([(rows, [1], None)], version=version, trace=True)
+    for trace in value.trace, arrays.trace:
+        assert "ANSWERED" in [call["outcome"] for call in trace or ()]
+    with pytest.raises(tarn.TarnError, match=r"NOT_FOUND.*label 'm1'"):
+        rows.get(1, label="m1")
+    with pytest.raises(tarn.TarnError, match="in the row of key 1") as refusal:
+        rows.score([1], "vector", [1.0, 2.0], trace=True)
+    assert refusal.value.trace
+    with pytest.raises(TypeError, match="verson"):
+        rows.get(1, verson=1)  # type: ignore[call-arg]

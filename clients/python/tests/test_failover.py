@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
+import httpx
 import pytest
 from test_connections import SILENCE, Server, ok
 
@@ -81,3 +82,24 @@ def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(healthy: Server
     asyncio.run(write())
     deadline_ms = int(healthy.heads[1].partition("tarn-deadline: ")[2].split()[0])
     assert deadline_ms <= time.time() * 1000, "A gateway would take the held write after its caller's next one"
+
+
+@pytest.mark.parametrize("kind", ["blocking", "async", "httpx"])
+def test_a_reads_own_timeout_ends_its_wait_for_a_frozen_gateway(
+    frozen: socket.socket, healthy: Server, kind: str
+) -> None:
+    urls = [url(frozen), healthy.url]
+    blocking = tarn.Client(urls, http=httpx.Client(timeout=600)) if kind == "httpx" else tarn.Client(urls, timeout=600)
+    waiting = tarn.AsyncClient(urls, timeout=600)
+
+    def read(timeout: float) -> tarn.Value[tarn.Record]:
+        if kind == "async":
+            return asyncio.run(waiting.records("d").get(1, timeout=timeout))
+        return blocking.records("d").get(1, timeout=timeout)
+
+    with blocking:
+        with pytest.raises(tarn.TarnError, match="UNAVAILABLE"):
+            read(0.2)
+        assert not healthy.heads
+        read(60)
+        assert healthy.heads

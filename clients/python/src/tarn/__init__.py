@@ -4,7 +4,23 @@ from ._clients import AsyncClient, Client
 from ._credentials import Credentials
 from ._datasets import AsyncDataset, AsyncSession, Dataset, Session
 from ._errors import OutcomeUnknownError, TarnError
-from ._types import Add, Append, Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, Value, Write
+from ._types import (
+    Add,
+    Append,
+    Arrays,
+    Batch,
+    Delete,
+    Key,
+    Metric,
+    Put,
+    Ranked,
+    Ranking,
+    ReadOptions,
+    Record,
+    Set,
+    Value,
+    Write,
+)
 
 __all__ = [
     "Add",
@@ -24,6 +40,7 @@ __all__ = [
     "Put",
     "Ranked",
     "Ranking",
+    "ReadOptions",
     "Record",
     "Session",
     "Set",

@@ -1,5 +1,6 @@
 """Arrow replies, and their columns as NumPy arrays. Only these need pyarrow and NumPy."""
 
+import json
 import struct
 from typing import Any
 
@@ -37,7 +38,8 @@ def read_arrays(content: bytes) -> list[dict[str, Any]]:
 
 
 def _reply(about: dict[str, str], **members: Any) -> dict[str, Any]:
-    return {**about, "version": int(about["version"]), "lag_ms": int(about["lag_ms"]), **members}
+    trace = json.loads(about["trace"]) if "trace" in about else None
+    return {**about, "version": int(about["version"]), "lag_ms": int(about["lag_ms"]), "trace": trace, **members}
 
 
 def _convert(table: Any) -> dict[str, Any]:

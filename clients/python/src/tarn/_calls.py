@@ -1,19 +1,43 @@
 """The HTTP API without any I/O: each call is a request to send, and a way to read its answer."""
 
+from __future__ import annotations
+
 import base64
 import json
+import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
 from itertools import zip_longest
-from typing import Any, Generic, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._errors import TarnError
 from ._http import Message, Response
-from ._types import Add, Append, Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
+from ._types import (
+    Add,
+    Append,
+    Arrays,
+    Batch,
+    Delete,
+    Key,
+    Metric,
+    Put,
+    Ranked,
+    Ranking,
+    ReadOptions,
+    Record,
+    Set,
+    Trace,
+    V,
+    Value,
+    Write,
+)
 from ._values import to_base64, to_json
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 T = TypeVar("T")
 Document = dict[str, Any]
@@ -22,6 +46,8 @@ JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"))
+# A gateway gives up a little before its caller does, so that its error and its trace still arrive.
+_GATEWAYS_SHARE = 0.9
 _ON_THE_DATASET = {"describe": "GET", "define": "PUT", "drop": "DELETE"}
 _METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET", "erasures": "GET"}
 # The member by which a gateway's answer is known, where it isn't "session".
@@ -52,20 +78,21 @@ class Call(Generic[T]):
     read_arrow: Callable[[bytes], list[Document]] | None = None
     revision: str | None = None
     collection: str = "datasets"
+    timeout_s: float | None = None
 
     @property
     def needs_revision(self) -> bool:
         return self.action in ("define", "settings", "drop")
 
-    def read_revision(self) -> "Call[str | None]":
+    def read_revision(self) -> Call[str | None]:
         return Call(self.dataset, "describe", {}, lambda reply: reply["revision"])
 
     @property
     def takes_session(self) -> bool:
         return self.action not in _SESSIONLESS
 
-    def then(self, change: Callable[[T], Any]) -> "Call[Any]":
-        return Call(self.dataset, self.action, self.body, lambda reply: change(self.parse(reply)), self.read_arrow)
+    def then(self, change: Callable[[T], Any]) -> Call[Any]:
+        return replace(self, parse=lambda reply: change(self.parse(reply)))
 
 
 @dataclass(frozen=True)
@@ -74,6 +101,12 @@ class Request:
 
     calls: Sequence[Call[Any]]
     tokens: Sequence[str | None]
+    started: float = field(default_factory=lambda: time.monotonic())
+
+    def left_s(self) -> float | None:
+        """Of the call's own timeout, if it has one."""
+        timeout_s = self.calls[0].timeout_s
+        return None if timeout_s is None else max(0.0, self.started + timeout_s - time.monotonic())
 
     @property
     def writes(self) -> bool:
@@ -85,7 +118,10 @@ class Request:
         method = _METHODS.get(first.action, "POST")
         content = b"" if method == "GET" else self._content()
         condition = first.revision and f'"{first.revision}"'
-        return Message(method, self._path(), accept, content, condition, self.writes or first.needs_revision)
+        changes, left_s = self.writes or first.needs_revision, self.left_s()
+        return Message(
+            method, self._path(), accept, content, condition, changes, None if left_s is None else max(left_s, 0.001)
+        )
 
     def _path(self) -> str:
         first = self.calls[0]
@@ -99,8 +135,11 @@ class Request:
         return f"/v1/{first.collection}/{quote(first.dataset, safe='')}{action}"
 
     def _content(self) -> bytes:
+        left_s = self.left_s()
+        timeout_ms = None if left_s is None else max(1, int(left_s * _GATEWAYS_SHARE * 1000))
         bodies = [
-            _without_none(**call.body, session=token) for call, token in zip(self.calls, self.tokens, strict=True)
+            _without_none(**call.body, session=token, timeout_ms=timeout_ms)
+            for call, token in zip(self.calls, self.tokens, strict=True)
         ]
         gets = [{"dataset": call.dataset, **body} for call, body in zip(self.calls, bodies, strict=True)]
         return _ENCODER.encode({"gets": gets} if len(gets) > 1 else bodies[0]).encode()
@@ -137,37 +176,48 @@ class Calls(Generic[V]):
     decode_value: Callable[[Any], V]
     push: str | None = None
 
-    def get(self, key: Key, *, fields: Sequence[str] | None = None) -> Call[Value[V]]:
-        return self.get_many([key], fields=fields).then(
-            lambda many: Value(many.values[0], many.version, many.lag_ms, many.label)
+    def get(self, key: Key, *, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]) -> Call[Value[V]]:
+        return self.get_many([key], fields=fields, **options).then(
+            lambda many: Value(many.values[0], many.version, many.lag_ms, many.label, many.trace)
         )
 
-    def get_many(self, keys: Iterable[Key], *, fields: Sequence[str] | None = None) -> Call[Batch[V]]:
-        body = self._read(keys, fields=to_json(fields))
-        return Call(self.name, "get", body, lambda reply: _batch(reply, "values", self.decode_value))
+    def get_many(
+        self, keys: Iterable[Key], *, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
+    ) -> Call[Batch[V]]:
+        body = {"keys": self._keys(keys), "fields": to_json(fields)}
+        return self._read("get", body, options, lambda reply: _batch(reply, "values", self.decode_value))
 
-    def get_arrays(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Arrays]:
+    def get_arrays(
+        self, keys: Iterable[Key], fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
+    ) -> Call[Arrays]:
         """A NumPy array for each field, with a row for each key. It needs pyarrow and NumPy."""
         from ._arrays import read_arrays
 
         def parse(reply: Document) -> Arrays:
-            return Arrays(reply["arrays"], reply["found"], reply["version"], reply["lag_ms"], reply.get("label"))
+            return Arrays(reply["arrays"], reply["found"], *_about(reply))
 
-        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), parse, read_arrays)
+        return self._read("get", {"keys": self._keys(keys), "fields": to_json(fields)}, options, parse, read_arrays)
 
-    def get_table(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Any]:
+    def get_table(
+        self, keys: Iterable[Key], fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
+    ) -> Call[Any]:
         """A pyarrow Table with a row for each key. Its schema's metadata has the version and the lag."""
         from ._arrays import read_tables
 
-        body = self._read(keys, fields=to_json(fields))
-        return Call(self.name, "get", body, lambda reply: reply["table"], read_tables)
+        body = {"keys": self._keys(keys), "fields": to_json(fields)}
+        return self._read("get", body, options, lambda reply: reply["table"], read_tables)
 
     def score(
-        self, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric = "dot"
+        self,
+        keys: Iterable[Key],
+        field: str,
+        query: Iterable[float],
+        metric: Metric = "dot",
+        **options: Unpack[ReadOptions],
     ) -> Call[Batch[float]]:
         """Has the servers score each key's vector field against the query."""
-        body = self._read(keys, field=field, query=to_json(list(query)), metric=metric)
-        return Call(self.name, "score", body, lambda reply: _batch(reply, "scores", float))
+        body = {"keys": self._keys(keys), **_query(field, query, metric)}
+        return self._read("score", body, options, lambda reply: _batch(reply, "scores", float))
 
     def top(
         self,
@@ -178,17 +228,17 @@ class Calls(Generic[V]):
         metric: Metric = "dot",
         *,
         fields: Sequence[str] | None = None,
+        **options: Unpack[ReadOptions],
     ) -> Call[Ranking]:
         """The k keys with the highest scores, each with these fields as its `value`."""
         candidates = _listed(keys)
-
-        def parse(reply: Document) -> Ranking:
-            ranked = zip_longest(reply["top"], reply.get("values", ()))
-            top = [Ranked(candidates[item["index"]], float(item["score"]), value) for item, value in ranked]
-            return Ranking(top, reply["version"], reply["lag_ms"], reply.get("label"))
-
-        body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k), "fields": to_json(fields)}
-        return Call(self.name, "score", body, parse)
+        body = {
+            "keys": self._keys(candidates),
+            **_query(field, query, metric),
+            "top_k": to_json(k),
+            "fields": to_json(fields),
+        }
+        return self._read("score", body, options, lambda reply: _ranking(reply, lambda item: candidates[item["index"]]))
 
     def put(self, key: Key, value: Mapping[str, Any] | bytes, *, id: str | None = None) -> Call[None]:
         return self.write([Put(key, value, id=id)])
@@ -316,10 +366,27 @@ class Calls(Generic[V]):
         """Deletes the dataset and all its data, for good."""
         return Call(self.name, "drop", {"confirm": True}, lambda reply: None)
 
-    def _read(self, keys: Iterable[Key], **members: Any) -> Document:
+    def _read(
+        self,
+        action: str,
+        body: Document,
+        options: ReadOptions,
+        parse: Callable[[Document], T],
+        read_arrow: Callable[[bytes], list[Document]] | None = None,
+    ) -> Call[T]:
+        if unknown := options.keys() - ReadOptions.__optional_keys__:
+            raise TypeError(f"A read takes no argument {min(unknown)!r}")
+        timeout_s = options.get("timeout")
+        if timeout_s is not None and not 0 < timeout_s <= 3600:
+            raise ValueError(f"A read's timeout must be over 0 and at most 3600 seconds, not {timeout_s}")
+        named = {"push": self.push, "version": to_json(options.get("version")), "label": options.get("label")}
+        body = {**body, **named, "trace": options.get("trace") or None}
+        return Call(self.name, action, body, parse, read_arrow, timeout_s=timeout_s)
+
+    def _keys(self, keys: Iterable[Key]) -> list[Any]:
         listed = _listed(keys)
         plain = {int, str}.issuperset(map(type, listed))
-        return {"keys": listed if plain else [self.encode_key(key) for key in listed], "push": self.push, **members}
+        return listed if plain else [self.encode_key(key) for key in listed]
 
     def _change(self, write: Write) -> Document:
         if isinstance(write, Put):
@@ -365,7 +432,20 @@ def _listed(keys: Any) -> list[Any]:
 
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
     values = [None if item is None else decode(item) for item in reply[member]]
-    return Batch(values, reply["version"], reply["lag_ms"], reply.get("label"))
+    return Batch(values, *_about(reply))
+
+
+def _ranking(reply: Document, key_of: Callable[[Document], Key]) -> Ranking:
+    ranked = zip_longest(reply["top"], reply.get("values", ()))
+    return Ranking([Ranked(key_of(item), float(item["score"]), value) for item, value in ranked], *_about(reply))
+
+
+def _about(reply: Document) -> tuple[int, int, str | None, Trace | None]:
+    return reply["version"], reply["lag_ms"], reply.get("label"), reply.get("trace")
+
+
+def _query(field: str, query: Iterable[float], metric: Metric) -> Document:
+    return {"field": field, "query": to_json(list(query)), "metric": metric}
 
 
 def _ms(age: timedelta | None) -> int | None:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, ExitStack
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import httpx
 
@@ -17,7 +17,10 @@ from ._gateways import Gateways
 from ._http import Address, AsyncConnections, Connections, Message, Response
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
 from ._owners import Owned, this_loop, this_process
-from ._types import Arrays, Batch, Record
+from ._types import Arrays, Batch, ReadOptions, Record
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 _TIMEOUT_S = 40.0
 
@@ -70,17 +73,17 @@ class Client:
         """The datasets that this user may read, each with its `name`, `version` and settings."""
         return list(self._run(list_datasets())[0])
 
-    def get_many(self, reads: Iterable[Read[Dataset[Any]]]) -> list[Batch[Any]]:
+    def get_many(self, reads: Iterable[Read[Dataset[Any]]], **options: Unpack[ReadOptions]) -> list[Batch[Any]]:
         """Reads several datasets or sessions in one request. Each read is `(dataset, keys, fields)`."""
-        return self._run(gets(reads, Calls.get_many))
+        return self._run(gets(reads, Calls.get_many, options))
 
-    def get_arrays(self, reads: Iterable[Read[Dataset[Any]]]) -> list[Arrays]:
+    def get_arrays(self, reads: Iterable[Read[Dataset[Any]]], **options: Unpack[ReadOptions]) -> list[Arrays]:
         """As `get_many`, with NumPy arrays for each."""
-        return self._run(gets(reads, Calls.get_arrays))
+        return self._run(gets(reads, Calls.get_arrays, options))
 
-    def get_tables(self, reads: Iterable[Read[Dataset[Any]]]) -> list[Any]:
+    def get_tables(self, reads: Iterable[Read[Dataset[Any]]], **options: Unpack[ReadOptions]) -> list[Any]:
         """As `get_many`, with a pyarrow Table for each."""
-        return self._run(gets(reads, Calls.get_table))
+        return self._run(gets(reads, Calls.get_table, options))
 
     def close(self) -> None:
         self._closed = True
@@ -147,14 +150,18 @@ class AsyncClient:
     async def datasets(self) -> list[Document]:
         return list((await self._run(list_datasets()))[0])
 
-    async def get_many(self, reads: Iterable[Read[AsyncDataset[Any]]]) -> list[Batch[Any]]:
-        return await self._run(gets(reads, Calls.get_many))
+    async def get_many(
+        self, reads: Iterable[Read[AsyncDataset[Any]]], **options: Unpack[ReadOptions]
+    ) -> list[Batch[Any]]:
+        return await self._run(gets(reads, Calls.get_many, options))
 
-    async def get_arrays(self, reads: Iterable[Read[AsyncDataset[Any]]]) -> list[Arrays]:
-        return await self._run(gets(reads, Calls.get_arrays))
+    async def get_arrays(
+        self, reads: Iterable[Read[AsyncDataset[Any]]], **options: Unpack[ReadOptions]
+    ) -> list[Arrays]:
+        return await self._run(gets(reads, Calls.get_arrays, options))
 
-    async def get_tables(self, reads: Iterable[Read[AsyncDataset[Any]]]) -> list[Any]:
-        return await self._run(gets(reads, Calls.get_table))
+    async def get_tables(self, reads: Iterable[Read[AsyncDataset[Any]]], **options: Unpack[ReadOptions]) -> list[Any]:
+        return await self._run(gets(reads, Calls.get_table, options))
 
     async def close(self) -> None:
         self._closed = True

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 from ._calls import Call, Calls, Document, Request, T
 from ._errors import TarnError
 from ._owners import Owned, this_loop, this_process
-from ._types import Key, V
+from ._types import Key, ReadOptions, V
 
 if TYPE_CHECKING:
     from ._clients import AsyncClient, Client
@@ -68,8 +68,8 @@ class Exchange(Generic[D]):
 Read = tuple[D, Iterable[Key], Sequence[str] | None]
 
 
-def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]]) -> Exchange[D]:
-    parts = [(handle, make(handle._calls, keys, fields=fields)) for handle, keys, fields in reads]
+def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]], options: ReadOptions) -> Exchange[D]:
+    parts = [(handle, make(handle._calls, keys, fields=fields, **options)) for handle, keys, fields in reads]
     sessions = [handle for handle, _ in parts if isinstance(handle, _InSession)]
     if not parts or len(set(sessions)) < len(sessions):
         raise ValueError("Give at least one read, and each session at most once")

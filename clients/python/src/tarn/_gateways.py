@@ -9,6 +9,7 @@ from ._calls import Document, Request
 from ._errors import OutcomeUnknownError, TarnError
 from ._flight import Flight
 from ._http import Address, NoAnswerError, Response
+from ._types import Trace
 
 # These say nothing against the gateway's next answer.
 _PASSING = ("OVERLOADED", "SESSION_AHEAD", "DEADLINE_PASSED")
@@ -47,12 +48,13 @@ class Attempt:
     def read(self, response: Response) -> list[Document]:
         self.answered = True
         self.gateway.answered, self.gateway.silent_since = time.monotonic(), None
+        trace = None
         try:
             if replies := self.request.replies(response):
                 self.gateway.rest(0)
                 return replies
-            error = json.loads(response.content)["error"]
-            code, message = error["code"], error["message"]
+            document = json.loads(response.content)
+            code, message, trace = document["error"]["code"], document["error"]["message"], document.get("trace")
         except (ValueError, KeyError, TypeError):
             code, message = (
                 "INTERNAL",
@@ -61,8 +63,8 @@ class Attempt:
         refused = response.status // 100 == 4
         if refused and code not in _PASSING:
             self.gateway.rest(0)
-            raise TarnError(code, message)
-        raise _Failed(code, message, maybe_taken=not refused)
+            raise TarnError(code, message, trace)
+        raise _Failed(code, message, not refused, trace)
 
     def __enter__(self) -> "Attempt":
         return self
@@ -80,7 +82,7 @@ class Attempt:
         # A write that is sent twice could land after a newer one.
         if self.request.writes and failure.maybe_taken:
             raise OutcomeUnknownError(failure.code, failure.message) from None
-        self.failures.append(TarnError(failure.code, failure.message))
+        self.failures.append(TarnError(failure.code, failure.message, failure.trace))
         return True
 
     def _count_silence(self) -> None:
@@ -97,8 +99,8 @@ class Attempt:
 
 
 class _Failed(TarnError):
-    def __init__(self, code: str, message: str, maybe_taken: bool) -> None:
-        super().__init__(code, message)
+    def __init__(self, code: str, message: str, maybe_taken: bool, trace: Trace | None = None) -> None:
+        super().__init__(code, message, trace)
         self.maybe_taken = maybe_taken
 
 
@@ -115,6 +117,8 @@ class Gateways:
         now = time.monotonic()
         failures: list[TarnError] = []
         for gateway in sorted(self._all, key=lambda gateway: gateway.rests_until > now):
+            if failures and request.left_s() == 0:
+                break
             gateway.rest(gateway.rest_s)
             yield Attempt(gateway, request, failures)
             if failures[-1].code == "DEADLINE_PASSED":

@@ -85,6 +85,8 @@ class Message(NamedTuple):
     content: bytes
     if_match: str | None = None
     changes: bool = False
+    # What is left of a read's own timeout.
+    timeout_s: float | None = None
 
 
 class Response(NamedTuple):
@@ -156,7 +158,9 @@ class _Socket:
         self.tls = connected.context if isinstance(connected, ssl.SSLSocket) else None
         self._buffer = memoryview(bytearray(_READ_BYTES))
 
-    def exchange(self, request: bytes, answer: _Answer) -> Response:
+    def exchange(self, request: bytes, answer: _Answer, timeout_s: float) -> Response:
+        if self._socket.gettimeout() != timeout_s:
+            self._socket.settimeout(timeout_s)
         # A gateway may refuse a request before it has read it all, and says why.
         with suppress(ConnectionError):
             self._socket.sendall(request)
@@ -311,10 +315,10 @@ class Connections(_Pool[_Socket]):
 
     def send(self, address: Address, message: Message, flight: Flight) -> Response:
         request, answer = self._encode(address, self._login(address), message, flight), _Answer(address)
-        connection = self._take(address) or self._connect(address)
+        connection = self._take(address) or self._connect(address, min(CONNECT_S, message.timeout_s or CONNECT_S))
         try:
             flight.depart()
-            response = connection.exchange(request, answer)
+            response = connection.exchange(request, answer, message.timeout_s or self._timeout_s)
             flight.hear(*response)
             return response
         except OSError as error:
@@ -331,15 +335,14 @@ class Connections(_Pool[_Socket]):
     def close(self) -> None:
         self._close()
 
-    def _connect(self, address: Address) -> _Socket:
+    def _connect(self, address: Address, timeout_s: float) -> _Socket:
         try:
-            connected = socket.create_connection((address.host, address.port), CONNECT_S)
+            connected = socket.create_connection((address.host, address.port), timeout_s)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if address.secure:
                 connected = self._tls().wrap_socket(connected, server_hostname=address.host)
         except OSError as error:
             raise NoAnswerError(error, maybe_sent=False) from error
-        connected.settimeout(self._timeout_s)
         return _Socket(connected)
 
 
@@ -351,6 +354,14 @@ class AsyncConnections(_Pool[_Stream]):
         self._places: dict[Address, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_ASYNC_CONNECTIONS))
 
     async def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        if message.timeout_s is None:
+            return await self._send(address, message, flight)
+        try:
+            return await asyncio.wait_for(self._send(address, message, flight), message.timeout_s)
+        except asyncio.TimeoutError as error:
+            raise NoAnswerError(error, maybe_sent=True) from error
+
+    async def _send(self, address: Address, message: Message, flight: Flight) -> Response:
         login, answer = self._login(address), _Answer(address)
         deadline = time.monotonic() + self._timeout_s
         async with self._places[address]:
@@ -362,7 +373,7 @@ class AsyncConnections(_Pool[_Stream]):
             # Only now, so that the wait for a connection doesn't use up the deadline.
             request = self._encode(address, login, message, flight)
             try:
-                return await connection.exchange(request, answer, self._timeout_s, flight)
+                return await connection.exchange(request, answer, message.timeout_s or self._timeout_s, flight)
             except OSError as error:
                 raise NoAnswerError(error, maybe_sent=True) from error
             finally:

@@ -139,7 +139,8 @@ def _arguments(address: Address, message: Message, timeout: httpx.Timeout, fligh
         headers["if-match"] = message.if_match
     if message.changes:
         headers |= address.deadline_headers(timeout.read or math.inf, message, flight)
-    return {"method": message.method, "url": address.url + message.path, "content": message.content, "headers": headers}
+    arguments = {"method": message.method, "url": address.url + message.path, "content": message.content}
+    return {**arguments, "headers": headers, "timeout": message.timeout_s or httpx.USE_CLIENT_DEFAULT}
 
 
 def _own_answer(address: Address, response: httpx.Response, flight: Flight) -> Response:

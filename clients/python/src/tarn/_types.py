@@ -2,7 +2,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date, datetime, time
 from decimal import Decimal
-from typing import Any, Generic, Literal, TypeAlias, TypeVar
+from typing import Any, Generic, Literal, TypeAlias, TypedDict, TypeVar
 from uuid import UUID
 
 V = TypeVar("V")
@@ -11,6 +11,19 @@ KeyPart: TypeAlias = str | int | bytes | date | time | Decimal | UUID
 Key: TypeAlias = KeyPart | Sequence[KeyPart]
 Record: TypeAlias = dict[str, Any]
 Metric: TypeAlias = Literal["dot", "cosine"]
+Trace: TypeAlias = list[dict[str, Any]]
+
+
+class ReadOptions(TypedDict, total=False):
+    """The keywords that every read takes."""
+
+    # Exactly this kept version, or the newest that has this label.
+    version: int | None
+    label: str | None
+    # In seconds, for all of the call's attempts.
+    timeout: float | None
+    # The result, or the error, then has the times of each call to a server.
+    trace: bool
 
 
 @dataclass(frozen=True)
@@ -21,6 +34,7 @@ class Value(Generic[V]):
     version: int
     lag_ms: int
     label: str | None = None
+    trace: Trace | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)
@@ -31,6 +45,7 @@ class Batch(Generic[V]):
     version: int
     lag_ms: int
     label: str | None = None
+    trace: Trace | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)
@@ -42,6 +57,7 @@ class Arrays:
     version: int
     lag_ms: int
     label: str | None = None
+    trace: Trace | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)
@@ -59,6 +75,7 @@ class Ranking:
     version: int
     lag_ms: int
     label: str | None = None
+    trace: Trace | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)

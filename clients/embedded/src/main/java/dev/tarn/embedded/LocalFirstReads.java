@@ -2,6 +2,7 @@ package dev.tarn.embedded;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.client.KeptVersion;
 import dev.tarn.client.LocalRead;
 import dev.tarn.client.ReadFuture;
 import dev.tarn.client.ReadOptions;
@@ -131,29 +132,40 @@ final class LocalFirstReads implements ReadSource {
 
         private CompletableFuture<Optional<ValueViews>> here(Serving serving) {
             Dataset held = serving.view().dataset();
-            LocalRead read = new LocalRead(held, keys.apply(held), view, options.session());
-            long exact = options.session() == null ? 0 : options.session().exactVersion();
-            if (read.versionFloor() > serving.version() || (exact != 0 && exact != serving.version())) {
+            LocalRead read = new LocalRead(held, keys.apply(held), view, options);
+            long version = read.version(serving.version());
+            if (version == KeptVersion.NONE) {
                 return completedFuture(Optional.empty());
             }
             read.require(partition -> serving.announced().get(serving.holder(partition)));
             int timeoutMs = (int) options.timeout().toMillis();
-            GetRequest request = read.request(serving.version(), Math.min(SESSION_WAIT_MS, timeoutMs / 4), timeoutMs);
+            GetRequest request = read.request(version, Math.min(SESSION_WAIT_MS, timeoutMs / 4), timeoutMs);
             return follower.untilClosed(InProcessGet.send(replicas, request))
                     // The read path then finds the damage for itself, and has the store copied again.
                     .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT
                             ? follower.untilClosed(InProcessGet.send(replicas, request.checkedByServer()))
                             : CompletableFuture.failedFuture(failure))
-                    .thenApply(reply -> finish(serving, read, reply));
+                    .thenApply(reply -> finish(
+                            new Serving(serving.view(), version, serving.partitions(), serving.announced()),
+                            read,
+                            options.kept() == null ? reply : reply.withStreamLagAlone()));
         }
 
         private Optional<ValueViews> finish(Serving serving, LocalRead read, GetReply reply) {
             // One more for the clock's rounding.
             long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, reply.lagMs() + loop.nowMs() - startMs + 1);
+            KeptVersion kept = options.kept();
+            // A newer version may have the label.
+            long labelLagMs = kept == null || kept.label() == null
+                    ? 0
+                    : loop.nowMs()
+                            + 1
+                            - serving.view().controlFreshAsOfMs(serving.view().currentVersion());
             ValueViews result = read.result(
                     reply,
                     serving.version(),
                     lagMs,
+                    Math.min(GetReply.UNKNOWN_LAG_MS, labelLagMs),
                     partition -> serving.held(serving.holder(partition)).coding());
             if (result != null) {
                 local.increment();

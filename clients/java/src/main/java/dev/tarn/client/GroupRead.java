@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Reads some members of a group at one version. Each first reads as usual, which outside a swap is all that it takes. If their versions
  * differ, those that are behind read exactly the newest. If one can't, the others go back to the oldest, and so on in turn until the time
  * is up. One round runs at a time.
+ *
+ * <p>Members that are read by a label never go back. One that is behind reads the label again, from the others' number up.
  */
 final class GroupRead {
     /** Servers hear of a version some milliseconds apart. A member that takes longer probably lacks it. */
@@ -31,11 +33,13 @@ final class GroupRead {
     private final Dataset anyMember;
     private final Supplier<Dataset> asKnownNow;
     private final LongSupplier nowMs;
+    private final boolean byLabel;
     private final List<Member<?>> members = new ArrayList<>();
     private long deadlineMs;
     private long patienceMs = FIRST_PATIENCE_MS;
 
-    GroupRead(Dataset anyMember, Supplier<Dataset> asKnownNow, LongSupplier nowMs) {
+    GroupRead(Dataset anyMember, Supplier<Dataset> asKnownNow, LongSupplier nowMs, boolean byLabel) {
+        this.byLabel = byLabel;
         this.anyMember = anyMember;
         this.asKnownNow = asKnownNow;
         this.nowMs = nowMs;
@@ -61,7 +65,7 @@ final class GroupRead {
     private void accept() {
         long version = versions().getMax();
         List<TentativeSession> sessions = members.stream().map(Member::session).toList();
-        if (sessions.stream().anyMatch(session -> session.tokensVersion() >= version)) {
+        if (!byLabel && sessions.stream().anyMatch(session -> session.tokensVersion() >= version)) {
             sessions.forEach(session -> session.followToken(version));
         }
         sessions.forEach(TentativeSession::accept);
@@ -72,6 +76,10 @@ final class GroupRead {
             LongSummaryStatistics versions = versions();
             if (agreed()) {
                 return CompletableFuture.completedFuture(null);
+            }
+            if (byLabel) {
+                return round(versions.getMax(), leftMs())
+                        .thenCompose(newest -> agreed() ? CompletableFuture.completedFuture(null) : again(versions));
             }
             return attempt(versions.getMax())
                     .thenCompose(newest -> attempt(mayFallBack(versions) ? versions.getMin() : versions.getMax()))
@@ -114,10 +122,10 @@ final class GroupRead {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Equal numbers from before the group was created mean nothing. */
+    /** Numbers from before the group was created mean nothing, so there only a label ties versions together. */
     private boolean agreed() {
         LongSummaryStatistics versions = versions();
-        return versions.getMin() == versions.getMax() && versions.getMin() >= anyMember.getGroupFrom();
+        return versions.getMax() < anyMember.getGroupFrom() ? byLabel : versions.getMin() == versions.getMax();
     }
 
     private LongSummaryStatistics versions() {
@@ -148,10 +156,12 @@ final class GroupRead {
         }
 
         CompletableFuture<Void> read(long version, long timeoutMs) {
-            TentativeSession session =
-                    new TentativeSession(Objects.requireNonNullElseGet(options.session(), Session::new), version);
+            KeptVersion kept = options.kept();
+            TentativeSession session = new TentativeSession(
+                    Objects.requireNonNullElseGet(options.session(), Session::new), kept == null ? version : 0);
+            ReadOptions named = kept == null ? options : options.withKept(new KeptVersion(version, kept.label()));
             return CompletableFuture.completedFuture(
-                            options.withSession(session).withTimeout(Duration.ofMillis(timeoutMs)))
+                            named.withSession(session).withTimeout(Duration.ofMillis(timeoutMs)))
                     .thenCompose(read)
                     .thenAccept(value -> {
                         if (session.versionRead() < 0) {

@@ -19,20 +19,28 @@ import org.jspecify.annotations.Nullable;
 public final class LocalRead {
     private final Dataset dataset;
     private final @Nullable View view;
-    private final @Nullable Session session;
+    private final ReadOptions options;
     private final Batch batch;
 
     /** Throws if a key is past a limit, or the session doesn't fit this state of the dataset. */
-    public LocalRead(Dataset dataset, List<byte[]> keys, @Nullable View view, @Nullable Session session) {
+    public LocalRead(Dataset dataset, List<byte[]> keys, @Nullable View view, ReadOptions options) {
         this.dataset = dataset;
         this.view = view;
-        this.session = session;
-        batch = new Batch(dataset, keys, session);
+        this.options = options;
+        batch = new Batch(dataset, keys, options.session());
     }
 
-    /** The oldest version that the session allows. */
-    public long versionFloor() {
-        return batch.versionFloor;
+    /** The version to read where that one is served, or {@link KeptVersion#NONE} if only the servers can answer. */
+    public long version(long served) {
+        KeptVersion kept = options.kept();
+        if (kept != null) {
+            return KeptVersion.neededForPositions(dataset, batch.versionFloor) > served
+                    ? KeptVersion.NONE
+                    : kept.in(dataset);
+        }
+        Session session = options.session();
+        long exact = session == null ? 0 : session.exactVersion();
+        return batch.versionFloor > served || (exact != 0 && exact != served) ? KeptVersion.NONE : served;
     }
 
     /** Asks for at least these positions, by partition, whatever the session has seen. */
@@ -64,10 +72,12 @@ public final class LocalRead {
      * The caller's result, which the session has then seen. Null if a key was refused, or a value names a schema that
      * the dataset lacks.
      *
+     * @param labelLagMs for how long a newer version may have had the label that was asked for, or 0
      * @param codings of the version's base, by partition
      */
-    public @Nullable ValueViews result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
-        if (session != null && !Delivery.knowsHowToSpellKeys(dataset)) {
+    public @Nullable ValueViews result(
+            GetReply reply, long version, long lagMs, long labelLagMs, IntFunction<Coding> codings) {
+        if (options.session() != null && !Delivery.knowsHowToSpellKeys(dataset)) {
             // The session may have written them under a schema that spells them otherwise.
             return null;
         }
@@ -96,12 +106,10 @@ public final class LocalRead {
                 answers,
                 batch.order,
                 coding,
-                lagMs,
+                Math.max(lagMs, labelLagMs),
                 lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs,
                 Delivery.showing(dataset, named));
-        if (session != null) {
-            session.observe(dataset, version, batch.partitions, answers.positions);
-        }
+        Delivery.observe(options, dataset, batch, answers);
         return values;
     }
 }

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heldPush 0 to read what is served
  * @param trace see {@link #withTrace}
+ * @param kept null to read what is served
  */
 public record ReadOptions(
         @Nullable Session session,
         Duration timeout,
         @Nullable ReadCache cache,
         long heldPush,
-        @Nullable ReadTrace trace) {
+        @Nullable ReadTrace trace,
+        @Nullable KeptVersion kept) {
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     /** No session, and a timeout that outlasts a failover of the log. */
@@ -30,7 +33,19 @@ public record ReadOptions(
         this(session, timeout, cache, heldPush, null);
     }
 
+    public ReadOptions(
+            @Nullable Session session,
+            Duration timeout,
+            @Nullable ReadCache cache,
+            long heldPush,
+            @Nullable ReadTrace trace) {
+        this(session, timeout, cache, heldPush, trace, null);
+    }
+
     public ReadOptions {
+        if (heldPush != 0 && kept != null) {
+            throw new TarnException(ErrorCode.INVALID, "A held push is read without a version or a label");
+        }
         if (heldPush != 0 && (session != null || cache != null)) {
             throw new TarnException(ErrorCode.INVALID, "A held push is read without a session or a cache");
         }
@@ -49,17 +64,34 @@ public record ReadOptions(
         return new ReadOptions(null, DEFAULT.timeout, null, pushId);
     }
 
+    /**
+     * Reads exactly this kept version, with the stream on top, or fails with NOT_FOUND. The session's stream positions apply,
+     * and its version floor is neither applied nor changed. It takes nothing from the options' cache.
+     */
+    public ReadOptions withVersion(long number) {
+        return withKept(new KeptVersion(number, null));
+    }
+
+    /** As {@link #withVersion}, for the newest kept version that has this label. */
+    public ReadOptions withLabel(String label) {
+        return withKept(new KeptVersion(0, Objects.requireNonNull(label)));
+    }
+
+    ReadOptions withKept(KeptVersion named) {
+        return new ReadOptions(session, timeout, cache, heldPush, trace, named);
+    }
+
     /** Has each call to a server noted in the trace, with that server's own times. */
     public ReadOptions withTrace(ReadTrace trace) {
-        return new ReadOptions(session, timeout, cache, heldPush, trace);
+        return new ReadOptions(session, timeout, cache, heldPush, trace, kept);
     }
 
     ReadOptions withSession(Session session) {
-        return new ReadOptions(session, timeout, cache, heldPush, trace);
+        return new ReadOptions(session, timeout, cache, heldPush, trace, kept);
     }
 
     public ReadOptions withTimeout(Duration timeout) {
-        return new ReadOptions(session, timeout, cache, heldPush, trace);
+        return new ReadOptions(session, timeout, cache, heldPush, trace, kept);
     }
 
     /**
@@ -70,6 +102,6 @@ public record ReadOptions(
      * the figures.
      */
     public ReadOptions withCache(ReadCache cache) {
-        return new ReadOptions(session, timeout, cache, heldPush, trace);
+        return new ReadOptions(session, timeout, cache, heldPush, trace, kept);
     }
 }

@@ -193,6 +193,12 @@ public sealed class Session permits ForwardingSession {
         }
     }
 
+    /** Records a read of a version that the caller named, which leaves the version floor alone. */
+    @Internal
+    public synchronized void observeKept(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
+        observe(dataset, 0, partitions, seenPositions);
+    }
+
     /** For a session that is bound, and a write that must not be looked for below that version. */
     @Internal
     public synchronized void observe(long version, int partition, long position) {

@@ -53,4 +53,10 @@ final class TentativeSession extends ForwardingSession {
         versionRead = version;
         acceptance = () -> real.observe(dataset, version, read, seen);
     }
+
+    @Override
+    public synchronized void observeKept(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
+        observe(dataset, 0, partitions, seenPositions);
+        versionRead = version;
+    }
 }

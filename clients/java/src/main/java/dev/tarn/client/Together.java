@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One call of several reads. Those whose datasets are in the same group all get the same version. Any other is read as usual.
+ * One call of several reads. Those whose datasets are in the same group all get the same version. Any other is read as usual. Reads that name a version or a label get what they name, so give each of them the same.
  *
  * <pre>{@code
  * Together call = client.together();
@@ -23,9 +24,12 @@ import java.util.function.LongSupplier;
  * <p>It is for one thread, and for one call.
  */
 public final class Together {
+    /** The reads that must get one version. */
+    private record Agreement(String group, @Nullable KeptVersion kept) {}
+
     private final Function<String, Dataset> datasets;
     private final LongSupplier nowMs;
-    private final Map<String, GroupRead> groups = new LinkedHashMap<>();
+    private final Map<Agreement, GroupRead> groups = new LinkedHashMap<>();
     private final List<CompletableFuture<?>> results = new ArrayList<>();
     private boolean sent;
 
@@ -45,11 +49,15 @@ public final class Together {
             String dataset, ReadOptions options, Function<ReadOptions, CompletableFuture<R>> read) {
         Preconditions.checkState(!sent, "The call has been sent");
         Dataset known = datasets.apply(dataset);
-        CompletableFuture<R> result = known.getGroup().isEmpty() || options.heldPush() != 0
-                ? read.apply(options)
-                : groups.computeIfAbsent(
-                                known.getGroup(), name -> new GroupRead(known, () -> datasets.apply(dataset), nowMs))
-                        .add(options, read);
+        KeptVersion kept = options.kept();
+        CompletableFuture<R> result =
+                known.getGroup().isEmpty() || options.heldPush() != 0 || (kept != null && kept.label() == null)
+                        ? read.apply(options)
+                        : groups.computeIfAbsent(
+                                        new Agreement(known.getGroup(), kept),
+                                        unused -> new GroupRead(
+                                                known, () -> datasets.apply(dataset), nowMs, kept != null))
+                                .add(options, read);
         results.add(result);
         return result;
     }

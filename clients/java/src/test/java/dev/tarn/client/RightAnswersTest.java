@@ -63,9 +63,11 @@ class RightAnswersTest {
         GetReply absent =
                 GetReply.of(0, 0, new GetReply.Outcome[] {GetReply.Outcome.ABSENT}, new byte[1][], new long[] {1});
 
-        assertThat(new LocalRead(schemaless, encode("A"), null, new Session()).result(absent, 0, 0, partition -> null))
+        assertThat(new LocalRead(schemaless, encode("A"), null, ReadOptions.in(new Session()))
+                        .result(absent, 0, 0, 0, partition -> null))
                 .isNull();
-        assertThat(new LocalRead(schemaless, encode("A"), null, null).result(absent, 0, 0, partition -> null))
+        assertThat(new LocalRead(schemaless, encode("A"), null, ReadOptions.DEFAULT)
+                        .result(absent, 0, 0, 0, partition -> null))
                 .isNotNull();
     }
 

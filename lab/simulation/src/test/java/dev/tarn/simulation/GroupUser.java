@@ -50,7 +50,7 @@ final class GroupUser {
         Member(String name) {
             this.name = name;
             writes = new UserWrites(simulation, name, oracle, judge);
-            reads = new UserReads(simulation, name, judge);
+            reads = new UserReads(simulation, name, judge, writes);
         }
 
         Version current() {
@@ -95,6 +95,9 @@ final class GroupUser {
         rollOut();
         members.forEach(member -> member.reads.start());
         readTogether(Maps.toMap(members, _ -> new Session()));
+        if (world.keys.placed()) {
+            readTogetherByLabel();
+        }
         workFor(world.random.nextLong(20_000, 50_000));
         calm = false;
         RandomSchedule.inBackground(simulation, 6_000);
@@ -110,15 +113,15 @@ final class GroupUser {
     }
 
     private void create(Member member) {
-        DatasetSpec spec = DatasetSpec.newBuilder()
+        DatasetSpec spec = world.keys
+                .spec()
                 .setName(member.name)
-                .addKeyColumns("id")
                 .setPartitions(member.checkpoints ? 2 : 1)
                 .setOrderBy(member.oracle.ordered() ? "order" : "")
                 .setKeep(4)
                 .setCheckpointMs(member.checkpoints ? world.random.nextLong(2_000, 6_000) : 0)
                 .build();
-        await(client.admin().createDataset(spec, Oracle.SCHEMA));
+        await(client.admin().createDataset(spec, world.keys.schema()));
     }
 
     private void workFor(long durationMs) {
@@ -337,7 +340,7 @@ final class GroupUser {
                 member -> call.add(
                         member.name,
                         ReadOptions.in(sessions.get(member)),
-                        options -> reader.tarn().records(member.name).getAllAsync(UserReads.ALL, options)));
+                        options -> reader.tarn().records(member.name).getAllAsync(world.keys.all(), options)));
         call.send().whenComplete((_, failure) -> {
             if (failure == null) {
                 done.add("call");
@@ -353,6 +356,37 @@ final class GroupUser {
             }
             if (!stopped) {
                 world.scheduler.after(world.random.nextLong(1, 200), () -> readTogether(sessions));
+            }
+        });
+    }
+
+    private void readTogetherByLabel() {
+        long startMs = world.scheduler.nowMs();
+        SimClient reader = world.pick(simulation.traffic.clients());
+        String label = world.pick(List.of("a", "b"));
+        Together call = reader.tarn().together();
+        var results = Maps.toMap(
+                members,
+                member -> call.add(
+                        member.name,
+                        ReadOptions.DEFAULT.withLabel(label),
+                        options -> reader.tarn().records(member.name).getAllAsync(world.keys.all(), options)));
+        call.send().whenComplete((_, failure) -> {
+            if (failure == null) {
+                done.add("call by label");
+                results.forEach((member, result) ->
+                        member.judge.add(UserReads.answer("a call from " + startMs, result.resultNow(), startMs), 0));
+                var got = results.values().stream()
+                        .map(result -> result.resultNow().version() + " "
+                                + result.resultNow().label())
+                        .distinct()
+                        .toList();
+                if (got.size() > 1 || !got.getFirst().endsWith(" " + label)) {
+                    mixed.add(got + " for the label " + label);
+                }
+            }
+            if (!stopped) {
+                world.scheduler.after(world.random.nextLong(1, 100), this::readTogetherByLabel);
             }
         });
     }

@@ -67,9 +67,22 @@ final class Judge {
 
     /** @param ownWrites how many of the writes the reader's session made itself */
     void add(Answer answer, int ownWrites) {
-        if (answer.version() < firstJudged) {
-            return;
+        if (answer.version() >= firstJudged) {
+            addEvenIfEarlier(answer, ownWrites);
         }
+    }
+
+    int savedWrites() {
+        return savedMs.size();
+    }
+
+    /** The version with which the last loss was accepted, 0 if there was none, or -1 until it is. */
+    long lossAcceptedAs() {
+        return numbers.lastKey() >= firstJudged ? firstJudged : -1;
+    }
+
+    /** For a read of a kept version that began after the last loss was accepted. */
+    void addEvenIfEarlier(Answer answer, int ownWrites) {
         int promised =
                 (int) savedMs.stream().filter(ms -> ms < answer.freshAsOfMs()).count();
         seen.add(new Seen(answer, Math.max(ownWrites, promised), oracle.writes().size()));

@@ -66,7 +66,7 @@ final class JudgedDataset {
         judge = new Judge(oracle);
         writes = new UserWrites(simulation, name, oracle, judge);
         writes.timed = world.oneIn(2);
-        reads = new UserReads(simulation, name, judge);
+        reads = new UserReads(simulation, name, judge, writes);
         wayBack = new WayBack(spec.getKeep(), spec.getRetireMs());
         listed = new ListedVersions(world, name);
     }

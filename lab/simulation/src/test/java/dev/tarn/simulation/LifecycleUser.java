@@ -48,15 +48,20 @@ final class LifecycleUser {
     private boolean streams;
 
     LifecycleUser(Simulation simulation, Multiset<String> done) {
+        this(simulation, done, 4);
+    }
+
+    /** @param chances its values expire in one of so many schedules */
+    LifecycleUser(Simulation simulation, Multiset<String> done, int chances) {
         this.simulation = simulation;
         this.done = done;
         world = simulation.world;
         commands = new UserCommands(world, done);
         client = world.newClient("user", World.REGIONS.getFirst());
-        expires = world.oneIn(4);
+        expires = world.oneIn(chances);
         habits = world.random.ints(6, 0, Integer.MAX_VALUE).boxed().toList();
-        DatasetSpec.Builder spec = DatasetSpec.newBuilder()
-                .addKeyColumns("id")
+        DatasetSpec.Builder spec = world.keys
+                .spec()
                 .setPartitions(1)
                 .setKeep(world.pick(List.of(2, 2, 3)))
                 .setRetireMs(world.oneIn(4) ? world.random.nextLong(5_000, 20_000) : 0)
@@ -80,7 +85,7 @@ final class LifecycleUser {
     void run() {
         simulation.runFor(1_000);
         simulation.traffic.stop();
-        datasets.forEach(dataset -> await(client.admin().createDataset(dataset.spec, Oracle.SCHEMA)));
+        datasets.forEach(dataset -> await(client.admin().createDataset(dataset.spec, world.keys.schema())));
         datasets.forEach(dataset -> dataset.reads.start());
         int firstWrite = world.oneIn(2) ? 0 : world.random.nextInt(CALM_STEPS / 2);
         for (int step = 0; step < CALM_STEPS; step++) {

@@ -59,7 +59,7 @@ final class RandomUser {
         if (repeats) {
             versions.drawRepeats();
         }
-        reads = new UserReads(simulation, DATASET, judge);
+        reads = new UserReads(simulation, DATASET, judge, writes);
     }
 
     RandomUser growingAndRestoring() {
@@ -109,9 +109,9 @@ final class RandomUser {
     }
 
     private DatasetSpec someSpec() {
-        return DatasetSpec.newBuilder()
+        return world.keys
+                .spec()
                 .setName(DATASET)
-                .addKeyColumns("id")
                 .setPartitions(world.random.nextInt(1, 3))
                 .setOrderBy(oracle.ordered() ? "order" : "")
                 .setPurgeMs(erases ? world.random.nextLong(4_000, 40_000) : 0)
@@ -127,7 +127,7 @@ final class RandomUser {
     private Dataset create() {
         scheduler.note(() -> "user: creates " + Network.oneLine(spec));
         return scheduler.await(
-                PATIENCE_MS, "Creating a dataset", someClient().admin().createDataset(spec, Oracle.SCHEMA));
+                PATIENCE_MS, "Creating a dataset", someClient().admin().createDataset(spec, world.keys.schema()));
     }
 
     private void workFor(long durationMs) {

@@ -49,7 +49,7 @@ final class RestoreUser {
         Member(String name) {
             this.name = name;
             writes = new UserWrites(simulation, name, oracle, judge);
-            reads = new UserReads(simulation, name, judge);
+            reads = new UserReads(simulation, name, judge, writes);
             feed = new SimFeed(world, user, name, writes.session);
         }
 

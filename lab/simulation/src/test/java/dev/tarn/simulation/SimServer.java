@@ -35,7 +35,7 @@ final class SimServer extends SimNode {
     private @Nullable Life life;
     private long starts;
 
-    private record Life(ServerCore core, ReadService reads, MeterRegistry meters) {}
+    private record Life(ServerCore core, ReadService reads, MeterRegistry meters, Catalog catalog) {}
 
     SimServer(World world, NodeConfig config) {
         super(world, config);
@@ -75,7 +75,8 @@ final class SimServer extends SimNode {
         life = new Life(
                 ServerCore.start(cluster, moved, resources, catalog, () -> 0),
                 new ReadService(catalog, started, started.workers(), meters),
-                meters);
+                meters,
+                catalog);
     }
 
     /** The next life gets the files as they are now. This one is left a copy of its own to close. */
@@ -90,6 +91,10 @@ final class SimServer extends SimNode {
         ServerCore core = life().core();
         crashed.disconnect();
         world.closing.add(core.close().whenComplete((_, _) -> crashed.kill()));
+    }
+
+    Catalog catalog() {
+        return life().catalog();
     }
 
     boolean ready() {

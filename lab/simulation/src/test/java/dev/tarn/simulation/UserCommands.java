@@ -1,7 +1,5 @@
 package dev.tarn.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Multiset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -52,7 +50,7 @@ final class UserCommands {
         world.scheduler.note(() -> "user: writes " + data);
         TaskWriter writer = push.newTask(1 << 20);
         data.rows().forEach((number, row) -> {
-            byte[] key = number.toString().getBytes(UTF_8);
+            byte[] key = world.keys.bytes(number);
             if (row.size() > 1) {
                 writer.put(key, codec.values().fromJava(row));
             } else if (oracle.ordered()) {

@@ -1,7 +1,5 @@
 package dev.tarn.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -23,13 +21,15 @@ final class UserReads {
     static final List<Integer> ALL = IntStream.range(0, Oracle.KEYS).boxed().toList();
 
     private final World world;
-    private final String name;
+    final String name;
     private final Scheduler scheduler;
-    private final List<SimClient> clients;
-    private final Judge judge;
+    final List<SimClient> clients;
+    final Judge judge;
+    final UserWrites writes;
     private boolean stopped;
 
-    UserReads(Simulation simulation, String name, Judge judge) {
+    UserReads(Simulation simulation, String name, Judge judge, UserWrites writes) {
+        this.writes = writes;
         this.name = name;
         world = simulation.world;
         scheduler = world.scheduler;
@@ -41,6 +41,11 @@ final class UserReads {
         clients.forEach(client -> readOften("a session in " + client.region(), List.of(client), new Session()));
         readOften("a session that moves", clients, new Session());
         askReplicasOften();
+        world.moreReads.accept(this);
+    }
+
+    boolean isStopped() {
+        return stopped;
     }
 
     void stop() {
@@ -52,7 +57,7 @@ final class UserReads {
         long startMs = scheduler.nowMs();
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         scheduler.when(
-                client.tarn().records(name).getAllAsync(ALL, ReadOptions.in(session)),
+                client.tarn().records(name).getAllAsync(world.keys.all(), ReadOptions.in(session)),
                 result -> {
                     judge.add(answer(reader, result, startMs), ownWrites);
                     answered.complete(true);
@@ -86,7 +91,7 @@ final class UserReads {
         }
         long startMs = scheduler.nowMs();
         long version = world.pick(dataset().getVersionsList()).getNumber();
-        byte[][] keys = ALL.stream().map(key -> key.toString().getBytes(UTF_8)).toArray(byte[][]::new);
+        byte[][] keys = ALL.stream().map(world.keys::bytes).toArray(byte[][]::new);
         scheduler.when(
                 server.get(new GetRequest(
                         dataset().getId(),
@@ -118,7 +123,7 @@ final class UserReads {
                 _ -> {});
     }
 
-    private Dataset dataset() {
+    Dataset dataset() {
         return States.requireDataset(world.truth.state(), name, 0);
     }
 

@@ -161,23 +161,20 @@ final class UserWrites {
                             world.pick(clients)
                                     .admin()
                                     .erasures(name)
-                                    .erase(List.of(write.key()), session)
+                                    .erase(List.of(world.keys.of(write.key())), session)
                                     .handle((_, failure) ->
                                             Optional.ofNullable(failure).map(Throwable::getMessage))));
             return;
         }
         Map<String, Object> fields = write.fields();
+        Object key = world.keys.of(write.key());
         RecordWrite plain = switch (write.change()) {
             case ERASE, EXPIRE -> throw new AssertionError();
-            case PUT -> RecordWrite.put(write.key(), fields);
-            case DELETE ->
-                oracle.ordered()
-                        ? RecordWrite.delete(write.key(), fields.get("order"))
-                        : RecordWrite.delete(write.key());
-            case SET -> RecordWrite.set(write.key(), fields);
-            case ADD -> RecordWrite.add(write.key(), Map.of("sum", (long) fields.get("sum")));
-            case APPEND ->
-                RecordWrite.append(write.key(), Map.of("list", (List<?>) fields.get("list")), Oracle.KEEP_LAST);
+            case PUT -> RecordWrite.put(key, fields);
+            case DELETE -> oracle.ordered() ? RecordWrite.delete(key, fields.get("order")) : RecordWrite.delete(key);
+            case SET -> RecordWrite.set(key, fields);
+            case ADD -> RecordWrite.add(key, Map.of("sum", (long) fields.get("sum")));
+            case APPEND -> RecordWrite.append(key, Map.of("list", (List<?>) fields.get("list")), Oracle.KEEP_LAST);
         };
         RecordWrite dated =
                 write.eventMs() == Oracle.NO_EVENT ? plain : plain.at(Instant.ofEpochMilli(write.eventMs()));

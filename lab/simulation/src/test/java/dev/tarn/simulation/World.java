@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,11 @@ final class World implements AutoCloseable {
 
     /** Whether most pushes are compressed. */
     boolean compressing;
+
+    UserKeys keys = UserKeys.PLAIN;
+
+    /** More readers of each dataset that a simulated user starts to read. */
+    Consumer<UserReads> moreReads = _ -> {};
 
     World(Scheduler scheduler, RandomGenerator random, Shape shape) {
         this.scheduler = scheduler;

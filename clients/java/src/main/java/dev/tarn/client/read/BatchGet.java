@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,8 @@ final class BatchGet {
         return route == later.route
                 && deadlineMs <= later.deadlineMs
                 && read.version() == later.read.version()
+                && Objects.equals(
+                        request.options().kept(), later.request.options().kept())
                 && batch.versionFloor >= later.batch.versionFloor
                 && batch.minPositions[0] >= later.batch.minPositions[0]
                 && Arrays.equals(batch.keys[0], later.batch.keys[0]);
@@ -83,10 +86,7 @@ final class BatchGet {
     /** For a read that is complete. */
     Answers finish(Router router, long nowMs) {
         Answers answers = read.answers;
-        if (version.fellBack() || batch.keys.length == 0) {
-            // No server's lag says for how long a newer version has been current.
-            answers.freshAsOfMs = Math.min(answers.freshAsOfMs, router.currentAsOfMs(route, read.version()));
-        }
+        answers.freshAsOfMs = Math.min(answers.freshAsOfMs, version.rightAsOfMs(router, route, batch.keys.length > 0));
         recovery.tenant().patience.onAnswered();
         route.load().onAnswered(batch.keys.length, read.valueBytes - read.confirmedBytes);
         if (cache != null) {
@@ -185,7 +185,8 @@ final class BatchGet {
         read.forEachOverdue(nowMs, part -> recovery.onOverdue(read, part, route, replicas, nowMs));
     }
 
-    void onReply(VersionRead origin, Part part, GetReply reply, long nowMs) {
+    void onReply(VersionRead origin, Part part, GetReply received, long nowMs) {
+        GetReply reply = version.interpret(received, batch);
         if (part.sentMs - reply.lagMs() > startMs && version.lacksTheSession(origin.version(), reply)) {
             throw new TarnException(
                     ErrorCode.SESSION_AHEAD,

@@ -2,6 +2,7 @@ package dev.tarn.client.read;
 
 import com.google.common.base.Strings;
 import dev.tarn.client.Lifetime;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.ValueViews;
 import dev.tarn.client.control.ControlView;
@@ -166,6 +167,16 @@ public final class Delivery {
                         || version <= States.newestVersion(dataset).getNumber());
     }
 
+    /** Has the read's session see the answers. */
+    public static void observe(ReadOptions options, Dataset dataset, Batch batch, Answers answers) {
+        Session session = options.session();
+        if (session != null && options.kept() == null) {
+            session.observe(dataset, answers.version, batch.partitions, answers.positions);
+        } else if (session != null) {
+            session.observeKept(dataset, answers.version, batch.partitions, answers.positions);
+        }
+    }
+
     /** A writer may have had the values' schema shown, unknown to this state. */
     public static Dataset showing(Dataset dataset, int schemaId) {
         return dataset.getUnshownSchemasCount() == 0 ? dataset : PushSchemas.showing(dataset, List.of(schemaId));
@@ -173,14 +184,11 @@ public final class Delivery {
 
     private void complete(ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Coding coding) {
         // One more for the clock's rounding.
-        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs);
+        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(0, loop.nowMs() + 1 - answers.freshAsOfMs));
         long streamLagMs = Math.min(lagMs, Math.max(0, loop.nowMs() + 1 - answers.streamFreshAsOfMs));
         ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, streamLagMs, dataset);
-        Session session = request.options().session();
-        if (session != null) {
-            // Throws if another dataset has taken the session meanwhile.
-            session.observe(dataset, answers.version, batch.partitions, answers.positions);
-        }
+        // Throws if another dataset has taken the session meanwhile.
+        observe(request.options(), dataset, batch, answers);
         request.complete(values, batch.keys.length, loop.nowNanos());
     }
 }

@@ -2,6 +2,7 @@ package dev.tarn.client.read;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.client.KeptVersion;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.ReadCache;
 import dev.tarn.client.ReadFuture;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,8 +195,17 @@ public final class Reader implements ReadSource {
     /** A session may be of a newer dataset of the name. */
     private CompletableFuture<?> syncToRefuse(ReadRequest<?> request, long nowMs) {
         Session session = request.options().session();
-        return control.syncFor(
-                request.dataset(), known -> session == null || session.fits(known), request.deadlineMs() - nowMs);
+        KeptVersion kept = request.options().kept();
+        Predicate<Dataset> fits = known -> (session == null || session.fits(known))
+                && (kept == null || isSettled(kept, States.asServedIn(known, router.region)));
+        return control.syncFor(request.dataset(), fits, request.deadlineMs() - nowMs);
+    }
+
+    /** Whether no later state can have the version if this one lacks it. */
+    private static boolean isSettled(KeptVersion kept, Dataset known) {
+        return kept.in(known) != KeptVersion.NONE
+                || (kept.label() == null
+                        && kept.number() < States.currentVersion(known).getNumber());
     }
 
     private CompletableFuture<?> awaitHorizon(ReadRequest<?> request, long nowMs) {
@@ -220,6 +231,7 @@ public final class Reader implements ReadSource {
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
         var unused = router.connect(route);
         PopularKeys.Use popular = held != 0
+                        || request.options().kept() != null
                         || request.view() instanceof View.Score
                         || request.options().cache() != null
                 ? null
@@ -235,7 +247,8 @@ public final class Reader implements ReadSource {
         if (request.view() instanceof View.Score || request.options().heldPush() != 0) {
             return null;
         }
-        ReadCache named = request.options().cache();
+        // An entry's lag counts newer versions, and that of a kept version's answer doesn't.
+        ReadCache named = request.options().kept() == null ? request.options().cache() : null;
         return named != null || request.view() != null ? named : ownCache;
     }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,16 @@ public final class Router {
         return States.currentVersion(latest.dataset).getNumber() == version
                 ? latest.checkedAsOfMs
                 : latest.currentAsOfMs.getOrDefault(version, Freshness.NEVER);
+    }
+
+    /** The last time at which something that is true of the route's dataset is known to have been so. */
+    public long lastTrueMs(Route route, Predicate<Dataset> fact) {
+        // Read first, so that it can't belong to a newer state.
+        long asOfMs = follower.freshness().asOfMs();
+        Route latest = find(route.dataset.getSpec().getName());
+        return latest != null && latest.dataset.getId() == route.dataset.getId() && fact.test(latest.dataset)
+                ? asOfMs
+                : route.checkedAsOfMs;
     }
 
     /** Call it on the loop when the state has changed. */

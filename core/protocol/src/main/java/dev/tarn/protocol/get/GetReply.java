@@ -98,6 +98,23 @@ public record GetReply(
                 current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null, load, label);
     }
 
+    /** The same answer, for a caller who has named its version and so misses no newer one. */
+    public GetReply withStreamLagAlone() {
+        return new GetReply(
+                currentVersion,
+                streamLagMs,
+                streamLagMs,
+                outcomes,
+                body,
+                starts,
+                lengths,
+                positions,
+                pool,
+                null,
+                load,
+                label);
+    }
+
     /** A copy of each value that was FOUND, and null for the other keys. */
     public byte[] @Nullable [] values() {
         byte[][] values = new byte[outcomes.length][];

@@ -56,6 +56,26 @@ class ExamplesIT {
     }
 
     @Test
+    void ranking() {
+        assertThat(runPython("ranking.py")).isEqualTo("""
+        4 control m41 [0, 1]
+        0 trial m42 [2, 1]
+        {'embedding': [0.0, 1.0]} {'embedding': [1.0, 0.0]}
+        """);
+    }
+
+    /** For an example that makes its own datasets. */
+    private String runPython(String source) {
+        assumeInstalled("python3", "-c", "import httpx, httptools");
+        ProcessBuilder example = new ProcessBuilder(
+                "python3", EXAMPLES.resolve(source).toString(), gateway, Installation.home() + "/tarn");
+        example.environment()
+                .put("PYTHONPATH", REPOSITORY.resolve("clients/python/src").toString());
+        example.environment().put("TARN_CLUSTER", tarn.cluster.file().toString());
+        return run(example);
+    }
+
+    @Test
     void pythonAsPipInstallsIt(@TempDir Path dir) {
         assumeInstalled("python3", "-c", "import httpx, setuptools, pip");
         // pip builds inside the folder that it is given.

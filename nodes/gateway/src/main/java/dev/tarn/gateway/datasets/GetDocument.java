@@ -1,5 +1,7 @@
 package dev.tarn.gateway.datasets;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.google.common.collect.ImmutableMap;
@@ -142,6 +144,9 @@ public final class GetDocument implements Json.Content {
                 .put("lag_ms", Long.toString(result.lagMs()))
                 .put("session", token(options));
         Optional.ofNullable(result.label()).ifPresent(label -> metadata.put("label", label));
+        Optional.ofNullable(options.trace())
+                .ifPresent(trace ->
+                        metadata.put("trace", new String(Json.write(json -> writeCalls(trace, json)), UTF_8)));
         stream.writeTo(out, metadata.buildOrThrow());
     }
 
@@ -165,8 +170,13 @@ public final class GetDocument implements Json.Content {
         }
     }
 
-    private static void writeTrace(ReadTrace trace, JsonGenerator json) throws IOException {
-        json.writeArrayFieldStart("trace");
+    public static void writeTrace(ReadTrace trace, JsonGenerator json) throws IOException {
+        json.writeFieldName("trace");
+        writeCalls(trace, json);
+    }
+
+    private static void writeCalls(ReadTrace trace, JsonGenerator json) throws IOException {
+        json.writeStartArray();
         for (ReadTrace.Call call : trace.calls()) {
             json.writeStartObject();
             json.writeStringField("server", call.server());

@@ -1,6 +1,7 @@
 package dev.tarn.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
 import dev.tarn.client.Session;
@@ -27,9 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 public record HttpCalls(Datasets datasets) {
+    /** A read's own members, and those that every read takes. */
+    private static JsonObject readBody(JsonNode json, String... own) {
+        String[] common = {"fields", "longs", "timeout_ms", "trace", "push", "version", "label", "session"};
+        return new JsonObject(json, ObjectArrays.concat(own, common, String.class));
+    }
+
     CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
-        JsonObject body = new JsonObject(json, "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
-        return prepareGet(dataset, body).apply(options(body));
+        JsonObject body = readBody(json, "keys");
+        ReadOptions options = options(body);
+        return traced(options, prepareGet(dataset, body).apply(options));
     }
 
     /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */
@@ -42,12 +50,11 @@ public record HttpCalls(Datasets datasets) {
                 Inputs.KEYS_IN_ALL_GETS);
         Together call = datasets.together();
         List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
-            JsonObject body = new JsonObject(
-                    item, "dataset", "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
+            JsonObject body = readBody(item, "dataset", "keys");
             String dataset = body.text("dataset");
             Function<ReadOptions, CompletableFuture<GetDocument>> get = prepareGet(dataset, body);
             ReadOptions options = options(body);
-            return () -> call.add(dataset, options, get);
+            return () -> call.add(dataset, options, given -> traced(given, get.apply(given)));
         });
         List<CompletableFuture<GetDocument>> sent =
                 gets.stream().map(Supplier::get).toList();
@@ -56,24 +63,15 @@ public record HttpCalls(Datasets datasets) {
     }
 
     CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
-        JsonObject body = new JsonObject(
-                json,
-                "keys",
-                "field",
-                "query",
-                "metric",
-                "top_k",
-                "fields",
-                "longs",
-                "timeout_ms",
-                "trace",
-                "push",
-                "session");
+        JsonObject body = readBody(json, "keys", "field", "query", "metric", "top_k");
         List<JsonNode> keys = body.array("keys");
         View view =
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
         Integer topK = body.has("top_k") ? body.count("top_k") : null;
-        return new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options(body)).run();
+        ReadOptions options = options(body);
+        return traced(
+                options,
+                new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options).run());
     }
 
     public CompletableFuture<Json.Content> write(
@@ -124,10 +122,31 @@ public record HttpCalls(Datasets datasets) {
         }
         ReadOptions options =
                 body.has("push") ? GetDocument.heldPush(body.text("push")) : ReadOptions.in(session(body));
+        if (body.has("version") && body.has("label")) {
+            throw Inputs.invalid("Give \"version\" or \"label\", not both");
+        }
+        if (body.has("version")) {
+            options = options.withVersion(body.number("version"));
+        }
+        if (body.has("label")) {
+            options = options.withLabel(body.text("label"));
+        }
         if (body.has("timeout_ms")) {
             options = options.withTimeout(Duration.ofMillis(body.count("timeout_ms")));
         }
         return body.flag("trace") ? options.withTrace(new ReadTrace()) : options;
+    }
+
+    /** A read that fails needs its trace most. */
+    private static <T> CompletableFuture<T> traced(ReadOptions options, CompletableFuture<T> read) {
+        ReadTrace trace = options.trace();
+        return trace == null
+                ? read
+                : read.exceptionally(failure -> {
+                    TarnException cause = TarnException.from(failure);
+                    ReplyRoom.passOnShortage(cause);
+                    throw new HttpReply.Traced(cause, trace);
+                });
     }
 
     static Session session(JsonObject body) {

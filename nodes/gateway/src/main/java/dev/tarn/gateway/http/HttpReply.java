@@ -3,8 +3,10 @@ package dev.tarn.gateway.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tarn.client.ReadTrace;
 import dev.tarn.gateway.connection.GatewayClock;
 import dev.tarn.gateway.connection.Inputs;
+import dev.tarn.gateway.datasets.GetDocument;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
@@ -34,6 +36,18 @@ public record HttpReply(HttpResponseStatus status, String type, String extraHead
             super(ErrorCode.CONFLICT, message);
             this.status = status.code();
             this.name = name;
+        }
+    }
+
+    /** The failure of a read whose caller asked for a trace. */
+    static final class Traced extends TarnException {
+        private static final long serialVersionUID = 1;
+
+        private final transient ReadTrace trace;
+
+        Traced(TarnException failure, ReadTrace trace) {
+            super(failure.code(), failure.getMessage(), failure);
+            this.trace = trace;
         }
     }
 
@@ -105,6 +119,9 @@ public record HttpReply(HttpResponseStatus status, String type, String extraHead
         return Unpooled.wrappedBuffer(Json.write(json -> {
             json.writeStartObject();
             writeError(code, failure.getMessage(), json);
+            if (failure instanceof Traced traced) {
+                GetDocument.writeTrace(traced.trace, json);
+            }
             json.writeEndObject();
         }));
     }

@@ -58,11 +58,16 @@ final class JsonObject {
     }
 
     long millis(String name) {
+        return number(name, "a whole number of milliseconds");
+    }
+
+    long number(String name) {
+        return number(name, "a whole number from 0 up");
+    }
+
+    private long number(String name, String type) {
         JsonNode value = get(name);
-        return require(
-                        name,
-                        value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
-                        "a whole number of milliseconds")
+        return require(name, value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0, type)
                 .longValue();
     }
 

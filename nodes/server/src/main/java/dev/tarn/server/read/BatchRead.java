@@ -47,6 +47,9 @@ final class BatchRead {
     /** Entries go out as stored only in a reply so far below the limit that their keys and headers don't matter. */
     private static final int MAX_STORED_BYTES = Limits.REQUEST_BYTES / 2;
 
+    /** For so long after a swap, clients may still read the version before without having named it. */
+    private static final long SWAP_MS = 5_000;
+
     private final Catalog catalog;
     private final RequestCodec request = new RequestCodec();
     private final PartitionReads partitions = new PartitionReads();
@@ -130,6 +133,9 @@ final class BatchRead {
         controlFreshAsOfMs = request.version() < found.currentVersionFor(request.version(), request.abroad())
                 ? found.controlFreshAsOfMs(request.version())
                 : behindFreshAsOfMs;
+        if (request.version() < found.currentVersion() && nowMs - controlFreshAsOfMs > SWAP_MS) {
+            found.reads().noteEarlierVersion(request.version(), nowMs);
+        }
         if (slots.length < request.count()) {
             slots = new int[request.count()];
             replicas = new Held[request.count()];

@@ -3,6 +3,7 @@ package dev.tarn.server.read;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -53,6 +54,20 @@ final class CheckedAnswers {
 
     /** @param lookup the key's number among the look-ups */
     void write(int lookup, Held held) {
+        try {
+            writeAnswer(lookup, held);
+        } catch (TarnException e) {
+            // One row that doesn't fit the view fails the whole request, so its caller needs to know which.
+            throw view == null || e.code() != ErrorCode.INVALID
+                    ? e
+                    : TarnException.remote(
+                            ErrorCode.INVALID,
+                            e.getMessage() + ", in the row of key "
+                                    + codec.keys().toJson(lookups.key(lookup)));
+        }
+    }
+
+    private void writeAnswer(int lookup, Held held) {
         lowestPosition = held.version().answersFrom();
         LogClock clock = held.state().clock();
         if ((view != null && (view.readExcerpt(lookup) || derived.recall(lookups, lookup, view.purpose(), clock)))

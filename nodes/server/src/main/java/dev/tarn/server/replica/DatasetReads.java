@@ -3,6 +3,8 @@ package dev.tarn.server.replica;
 import dev.tarn.proto.DatasetTraffic;
 import dev.tarn.protocol.LatencyBuckets;
 import dev.tarn.protocol.get.RequestCodec;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -10,6 +12,12 @@ import java.util.stream.Stream;
 public final class DatasetReads {
     static final long WINDOW_MS = 5_000;
     private static final long NOT_STARTED = Long.MIN_VALUE;
+
+    /** An earlier version counts as in use for so long after its last read. */
+    private static final long IN_USE_MS = 600_000;
+
+    /** By version, about when it was last read although a newer one was served. */
+    private final Map<Long, Long> earlierReadMs = new ConcurrentHashMap<>();
 
     private final LongAdder keys = new LongAdder();
     private final LongAdder bytes = new LongAdder();
@@ -32,11 +40,25 @@ public final class DatasetReads {
         sample.offer(request, seed);
     }
 
+    /** Notes a read of a version that is no longer served. */
+    public void noteEarlierVersion(long version, long nowMs) {
+        Long lastMs = earlierReadMs.get(version);
+        if (lastMs == null || nowMs - lastMs >= WINDOW_MS) {
+            earlierReadMs.put(version, nowMs);
+        }
+    }
+
+    public boolean isInUse(long earlierVersion, long nowMs) {
+        Long lastMs = earlierReadMs.get(earlierVersion);
+        return lastMs != null && nowMs - lastMs < IN_USE_MS;
+    }
+
     /** Over the last whole window. */
     DatasetTraffic traffic(long datasetId, long nowMs) {
         if (windowStartMs == NOT_STARTED) {
             windowStartMs = nowMs;
         } else if (nowMs - windowStartMs >= WINDOW_MS) {
+            earlierReadMs.keySet().removeIf(version -> !isInUse(version, nowMs));
             last = closeWindow(datasetId, (nowMs - windowStartMs) / 1000.0);
             windowStartMs = nowMs;
         }

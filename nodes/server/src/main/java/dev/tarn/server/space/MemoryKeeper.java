@@ -1,10 +1,14 @@
 package dev.tarn.server.space;
 
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.HostedStream;
 import dev.tarn.server.host.Replicas;
+import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.file.Residence;
@@ -13,6 +17,7 @@ import dev.tarn.store.io.EntryCache;
 import io.micrometer.core.instrument.Gauge;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -129,24 +134,51 @@ public final class MemoryKeeper {
         });
     }
 
-    private static void addFiles(HostedReplica replica, MemoryPlan.Files files) {
+    /** The pushes of the earlier versions that reads have named lately. */
+    private Set<Long> pushesInUse(HostedReplica replica) {
+        DatasetView view = replica.host().catalog().dataset(replica.id().datasetId());
+        Set<Long> pushes = new HashSet<>();
+        for (Version version : replica.dataset().getVersionsList()) {
+            if (view != null
+                    && view.reads()
+                            .isInUse(version.getNumber(), resources.loop().nowMs())) {
+                pushes.addAll(pushesOf(replica.dataset(), version));
+            }
+        }
+        return pushes;
+    }
+
+    /** Those whose files may hold the version's rows. */
+    private static Set<Long> pushesOf(Dataset dataset, Version version) {
+        Set<Long> pushes = new HashSet<>(version.getPatchesList());
+        pushes.add(version.getPushId());
+        States.push(dataset, version.getPushId()).ifPresent(push -> pushes.add(push.getOver()));
+        dataset.getPushesList().stream()
+                .filter(push -> pushes.contains(push.getId()))
+                .map(Push::getStoredAs)
+                .toList()
+                .forEach(pushes::add);
+        return pushes;
+    }
+
+    private void addFiles(HostedReplica replica, MemoryPlan.Files files) {
+        Set<Long> inUse = pushesInUse(replica);
         replica.hostedStream()
                 .ifPresent(stream ->
                         stream.stores().forEach(store -> files.current().add(store.residence())));
-        long current = States.currentVersion(replica.dataset()).getPushId();
-        long beneath = States.push(replica.dataset(), current)
-                .map(push -> push.getOver())
-                .orElse(0L);
+        Set<Long> current = pushesOf(replica.dataset(), States.currentVersion(replica.dataset()));
         for (HostedBase hosted : replica.bases().all()) {
             long push = hosted.push().getId();
-            boolean served = push == current
-                    || push == beneath
-                    || States.currentVersion(replica.dataset()).getPatchesList().contains(push);
+            boolean served = current.contains(push);
             hosted.store().ifPresent(base -> {
                 if (base.sealed()) {
                     (served ? files.indexes() : files.otherIndexes()).add(base.indexResidence());
                 }
-                (served ? files.current() : States.running(hosted.push()) ? files.coming() : files.earlier())
+                (served
+                                ? files.current()
+                                : States.running(hosted.push())
+                                        ? files.coming()
+                                        : inUse.contains(push) ? files.inUse() : files.earlier())
                         .add(base.dataResidence());
             });
         }

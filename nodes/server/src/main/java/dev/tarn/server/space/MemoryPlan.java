@@ -10,7 +10,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Which of a server's files are mapped, and which are read directly. Bases' indexes get memory first, then whole
- * datasets from the smallest on, and then the bases of their running pushes. Earlier versions are left to the kernel.
+ * datasets from the smallest on, then the bases of their running pushes, and last those of earlier versions that reads name. Other earlier versions are left to the kernel.
  *
  * @param pageCacheBytes of the mapped files, and of the indexes that don't fit, of which the kernel keeps what it can
  * @param uncachedBytes of the current versions that don't fit, which the cache is for
@@ -28,9 +28,16 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
             List<Residence> otherIndexes,
             List<Residence> current,
             List<Residence> coming,
+            List<Residence> inUse,
             List<Residence> earlier) {
         Files() {
-            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            this(
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>());
         }
     }
 
@@ -71,10 +78,12 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
             } else {
                 uncachedBytes += bytes(files.current());
                 packing.direct.addAll(files.coming());
+                packing.direct.addAll(files.inUse());
                 packing.direct.addAll(files.earlier());
             }
         }
         fitting.forEach(files -> packing.place(files.coming()));
+        fitting.forEach(files -> packing.place(files.inUse()));
         return new MemoryPlan(packing.mapped, packing.direct, packing.usedBytes, uncachedBytes);
     }
 

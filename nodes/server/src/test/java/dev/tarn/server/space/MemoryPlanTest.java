@@ -26,6 +26,18 @@ class MemoryPlanTest {
                 .isEmpty();
     }
 
+    @Test
+    void anEarlierVersionThatIsReadGetsWhatIsLeftOrIsReadDirectly() {
+        MemoryPlan.Files files = dataset(100_000);
+        files.inUse().addAll(dataset(90_000).current());
+        files.earlier().addAll(dataset(80_000).current());
+
+        assertThat(MemoryPlan.of(List.of(files), 200_000, 200_000).mapped())
+                .containsAll(files.inUse())
+                .hasSize(2);
+        assertThat(MemoryPlan.of(List.of(files), 150_000, 150_000).direct()).isEqualTo(files.inUse());
+    }
+
     private MemoryPlan.Files dataset(int bytes) {
         MemoryPlan.Files files = new MemoryPlan.Files();
         try (Base base = Base.open(dir.resolve("" + bytes))) {
