@@ -42,6 +42,7 @@ import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.protocol.state.StateRelay;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ public final class FakeCluster implements Transport {
     public boolean cutOff;
 
     private final Map<String, FakeNode> byAddress = new LinkedHashMap<>();
+    private final Map<FakeNode, FakeThread> threads = new HashMap<>();
     private final List<NodeConfig> configs = new ArrayList<>();
     private int clients;
     private final StateRelay feed = new StateRelay(loop, ControlFold.EMPTY);
@@ -207,9 +209,15 @@ public final class FakeCluster implements Transport {
         FakeNode target = byAddress.get(address);
         target.gets += request.keys().length > 0 ? 1 : 0;
         target.probes += request.keys().length > 0 ? 0 : 1;
-        FakeNode.Turn turn =
-                request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : target.enqueueProbe(loop.nowMs());
-        return deliver(address, turn.doneInMs(), timeoutMs, node -> {
+        CompletableFuture<GetReply> result = new CompletableFuture<>();
+        Loop.Timer timeout = timeOut(result, timeoutMs);
+        threads.computeIfAbsent(target, node -> new FakeThread(node, loop))
+                .take(request, turn -> deliver(target, turn.doneInMs(), result, timeout, answering(request, turn)));
+        return result;
+    }
+
+    private Function<FakeNode, CompletableFuture<GetReply>> answering(GetRequest request, FakeThread.Turn turn) {
+        return node -> {
             if (!turn.admitted()) {
                 throw new ShedException("Shed", turn.load().cutoff(), false);
             }
@@ -220,12 +228,12 @@ public final class FakeCluster implements Transport {
             }
             return completedFuture(
                     node.answer(request, quotaCutoff > 0 ? new ServerLoad(quotaCutoff, false, 0, 0, 0) : turn.load()));
-        });
+        };
     }
 
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
-        return deliver(address, 0, timeoutMs, node -> switch (call.getKindCase()) {
+        return deliver(address, timeoutMs, node -> switch (call.getKindCase()) {
             case SYNC_STATE -> (node.ownState == null ? feed : node.ownState).answer(call.getSyncState());
             case COMMAND -> completedFuture(fold(call.getCommand()));
             case DESCRIBE_SERVER -> completedFuture(describe(node));
@@ -274,11 +282,23 @@ public final class FakeCluster implements Transport {
     }
 
     private <T> CompletableFuture<T> deliver(
-            String address, long queueMs, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
-        FakeNode node = byAddress.get(address);
+            String address, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        Loop.Timer timeout = loop.schedule(
+        deliver(byAddress.get(address), 0, result, timeOut(result, timeoutMs), handler);
+        return result;
+    }
+
+    private Loop.Timer timeOut(CompletableFuture<?> result, long timeoutMs) {
+        return loop.schedule(
                 timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
+    }
+
+    private <T> void deliver(
+            FakeNode node,
+            long queueMs,
+            CompletableFuture<T> result,
+            Loop.Timer timeout,
+            Function<FakeNode, CompletableFuture<T>> handler) {
         if (!node.silent) {
             loop.schedule(queueMs + node.delayMs + (node.region.equals("east") ? 1 : REMOTE_MS), () -> {
                 CompletableFuture<T> answer = node.failure == null
@@ -294,6 +314,5 @@ public final class FakeCluster implements Transport {
                 });
             });
         }
-        return result;
     }
 }

@@ -14,7 +14,6 @@ import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.ServerLoad;
 import dev.tarn.protocol.get.ShedException;
-import dev.tarn.protocol.get.Shedder;
 import dev.tarn.protocol.state.StateRelay;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -77,9 +76,9 @@ public final class FakeNode {
     LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();
 
     private final ArrayPool pool = new ArrayPool(1 << 20);
-    private final Shedder shedder = new Shedder();
-    private double busyUntilMs;
-    private double workedMs;
+    /** When its thread has done all that it has begun. */
+    double busyUntilMs;
+
     private int slowness;
     private long slowUntilMs = Long.MIN_VALUE;
     private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
@@ -111,33 +110,9 @@ public final class FakeNode {
         slowUntilMs = nowMs + forMs;
     }
 
-    /** What becomes of a get in the queue. */
-    record Turn(long doneInMs, boolean admitted, ServerLoad load) {
-        static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE);
-    }
-
-    Turn enqueueProbe(long nowMs) {
-        return queuesProbes
-                ? new Turn(Math.max(0, Math.round(busyUntilMs - nowMs)), true, ServerLoad.IDLE)
-                : Turn.AT_ONCE;
-    }
-
-    /** Queues a get before the servers' real {@link Shedder}. */
-    Turn enqueue(GetRequest request, long nowMs) {
-        double startMs = Math.max(busyUntilMs, (double) nowMs);
-        boolean admitted = shedder.admit(
-                request.priority(), request.timeoutMs(), nanos(startMs - nowMs), nanos(workedMs), nanos(startMs));
-        double workMs = workMsPerGet * (admitted ? 1 : refusalCost) * (startMs < slowUntilMs ? slowness : 1);
-        workedMs += workMs;
-        busyUntilMs = startMs + workMs;
-        ServerLoad load =
-                new ServerLoad(shedder.cutoff(), false, (int) (1000 * (startMs - nowMs)), 0, (int) (1000 * workMs));
-        return new Turn(
-                Math.round(busyUntilMs - nowMs), admitted, load.isBusy() || request.traced() ? load : ServerLoad.IDLE);
-    }
-
-    private static long nanos(double ms) {
-        return (long) (ms * 1e6);
+    /** What the next get costs. */
+    double workMs() {
+        return workMsPerGet * (busyUntilMs < slowUntilMs ? slowness : 1);
     }
 
     /** By the servers' rule. Returns the cutoff. */

@@ -146,7 +146,6 @@ class ManyClientsTest {
     }
 
     @Test
-    @KnownBug(value = "H461", failsWith = "reads answered a second")
     void halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins() {
         start(6, 300, 8);
         limitServersTo(4000, 6);

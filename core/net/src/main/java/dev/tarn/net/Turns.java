@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * get has waited in its socket for about as long as the last turn took, or as the present one has taken so far.
  */
 public final class Turns implements Turn {
-    /** A turn with fewer gets is long because the process is starved or paused, which shedding doesn't help. */
-    private static final int FEWEST_QUEUED = 16;
-
     private static final FastThreadLocal<Turns> OF_THREAD = new FastThreadLocal<>() {
         @Override
         protected Turns initialValue() {
@@ -31,8 +28,6 @@ public final class Turns implements Turn {
     private @Nullable Runnable work;
     private boolean working;
     private boolean underWay;
-    private int gets;
-    private int lastGets;
     private long backlogNanos;
     private long startNanos;
     private long nowNanos;
@@ -45,7 +40,6 @@ public final class Turns implements Turn {
 
     /** @param loop runs its tasks after each turn over the sockets */
     void onGet(Executor loop, long readNanos) {
-        gets++;
         if (!underWay) {
             underWay = true;
             // What passed between the turns was spent waiting for gets.
@@ -99,8 +93,6 @@ public final class Turns implements Turn {
     void end(long endNanos) {
         lastTurnNanos = endNanos - startNanos;
         endedTurnsNanos += lastTurnNanos;
-        lastGets = gets;
-        gets = 0;
         underWay = false;
         startNanos = endNanos;
         nowNanos = endNanos;
@@ -124,11 +116,6 @@ public final class Turns implements Turn {
     /** About how long that get waits for this thread, in its socket and in the queue. */
     public long waitedNanos() {
         return waitedNanos(nowNanos) + backlogNanos;
-    }
-
-    /** The same, or 0 if other gets are not why it waited. */
-    public long queuedNanos() {
-        return Math.max(gets, lastGets) < FEWEST_QUEUED ? 0 : waitedNanos();
     }
 
     /** The time that all turns have taken. */

@@ -15,7 +15,7 @@ class TurnsTest {
         long first = 0;
         for (int i = 0; i < gets; i++, nowNanos += nanosEach) {
             turns.onGet(task -> {}, nowNanos);
-            first = i == 0 ? turns.queuedNanos() : first;
+            first = i == 0 ? turns.waitedNanos() : first;
         }
         turns.end(nowNanos);
         return first;
@@ -28,11 +28,5 @@ class TurnsTest {
         nowNanos += 100 * MS;
         assertThat(turn(20, MS)).isZero();
         assertThat(turns.workedNanos()).isEqualTo(100 * MS);
-    }
-
-    @Test
-    void aStarvedLoopHasNoQueue() {
-        turn(5, 100 * MS);
-        assertThat(turn(5, 100 * MS)).isZero();
     }
 }

@@ -10,15 +10,19 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.get.Turn;
 import dev.tarn.server.ServerCore;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -35,7 +39,37 @@ final class SimServer extends SimNode {
     private @Nullable Life life;
     private long starts;
 
-    private record Life(ServerCore core, ReadService reads, MeterRegistry meters, Catalog catalog) {}
+    private record Life(ServerCore core, ReadService reads, MeterRegistry meters, Catalog catalog, SimTurn turn) {}
+
+    /** A read thread that is behind for some of its gets, so that those go through its queue. */
+    private static final class SimTurn implements Turn {
+        private final SimProcess process;
+        private int gets;
+        private boolean due;
+
+        SimTurn(SimProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public long waitedNanos(long nowNanos) {
+            return ++gets % 5 == 0 ? 2_000_000 : 0;
+        }
+
+        @Override
+        public void afterSockets(Runnable task, long backlogNanos) {
+            if (!due) {
+                due = true;
+                process.execute(() -> {
+                    due = false;
+                    task.run();
+                });
+            }
+        }
+
+        @Override
+        public void sendReplies() {}
+    }
 
     SimServer(World world, NodeConfig config) {
         super(world, config);
@@ -44,7 +78,17 @@ final class SimServer extends SimNode {
 
     @Override
     void launch(SimProcess started) {
-        MeterRegistry meters = new SimpleMeterRegistry();
+        MeterRegistry meters = new SimpleMeterRegistry(SimpleConfig.DEFAULT, new Clock() {
+            @Override
+            public long wallTime() {
+                return started.nowMs();
+            }
+
+            @Override
+            public long monotonicTime() {
+                return started.nowNanos();
+            }
+        });
         Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
         Resources resources = new Resources(
                 started,
@@ -76,7 +120,8 @@ final class SimServer extends SimNode {
                 ServerCore.start(cluster, moved, resources, catalog, () -> 0),
                 new ReadService(catalog, started, started.workers(), meters),
                 meters,
-                catalog);
+                catalog,
+                new SimTurn(started));
     }
 
     /** The next life gets the files as they are now. This one is left a copy of its own to close. */
@@ -132,6 +177,12 @@ final class SimServer extends SimNode {
                 } catch (TarnException damaged) {
                     fail(damaged);
                 }
+            }
+
+            @Override
+            public @Nullable Turn turn() {
+                // The checkers' own gets have no priority, and expect their answers at once.
+                return request.priority() == Priority.NONE ? null : life().turn();
             }
 
             @Override

@@ -3,7 +3,7 @@ package dev.tarn.server;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
-import dev.tarn.protocol.get.Shedder;
+import dev.tarn.protocol.get.Line;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
@@ -31,7 +31,7 @@ final class Rests {
     private static final int WINDOWS_BEFORE_REST = 2;
     private static final int WINDOWS_BEFORE_COMPILER_REST = 4;
     private static final int WINDOWS_BEFORE_SHORT_REST = 8;
-    private static final long BEHIND_NANOS = Shedder.TARGET_NANOS / 2;
+    private static final long BEHIND_NANOS = Line.TARGET_NANOS / 2;
 
     private final Supplier<List<KernelThread>> threads;
     private final List<Rests> ofAllThreads;

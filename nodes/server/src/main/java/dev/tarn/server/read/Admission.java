@@ -1,68 +1,127 @@
 package dev.tarn.server.read;
 
-import dev.tarn.net.Turns;
-import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.get.Priority;
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.protocol.get.GetQueue;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService.Exchange;
+import dev.tarn.protocol.get.Line;
 import dev.tarn.protocol.get.RequestCodec;
-import dev.tarn.protocol.get.ShedException;
-import dev.tarn.protocol.get.Shedder;
-import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.get.Turn;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which gets one thread answers: by its queue, by their dataset's quota, and by their prefix. */
-final class Admission {
-    private final Shedder shedder = new Shedder();
-    private final HotPrefix hotPrefix = new HotPrefix(() -> Turns.ofThisThread().waitedNanos());
-    private final Shares shares = new Shares();
-    private final Quotas quotas;
-    private final ReadMeters meters;
-    private final Loop clock;
+/** Joins one network thread to its {@link GetQueue}. A thread that keeps up answers each get as it reads it, and queues none. */
+final class Admission implements GetQueue.Worker<Admission.Queued> {
+    /** Further gets stay in their sockets. */
+    private static final long MAX_BYTES = 8 << 20;
 
-    Admission(Quotas quotas, ReadMeters meters, Loop clock) {
-        this.quotas = quotas;
-        this.meters = meters;
-        this.clock = clock;
+    /** The gets that the thread is answering. */
+    final ReadGroup group;
+
+    private final ReadService reads;
+    private final ReadMeters meters;
+    private final GetQueue<Queued> queue = new GetQueue<>(this);
+    private @Nullable Turn turn;
+    private long bytes;
+    private long backlogNanos;
+
+    /** A copy of a request that outlives its network buffer. */
+    final class Queued extends Line.Get {
+        final ByteBuf request;
+        final Exchange exchange;
+        final long inSocketNanos = group.waitedNanos;
+
+        Queued(ByteBuf request, Exchange exchange, int keys, int priority, int timeoutMs) {
+            super(keys, priority, timeoutMs);
+            this.request = request;
+            this.exchange = exchange;
+            bytes += request.readableBytes();
+        }
     }
 
-    /**
-     * Throws a {@link ShedException}, or returns what the reply is to say of the server's load, if anything.
-     *
-     * @param prefix as for {@link HotPrefix}
-     */
-    @Nullable
-    LoadReport admit(RequestCodec request, Dataset dataset, long prefix, long nowMs) {
-        Turns turns = Turns.ofThisThread();
-        int priority = Math.max(0, request.priority());
-        int quotaCutoff = quotas.cutoff(dataset, clock);
-        boolean popular = hotPrefix.isPopular(prefix);
-        int relief = shares.relief(
-                popular ? prefix : dataset.getId(), request.count(), request.priority(), shedder.cutoff(), nowMs);
-        String refusal = null;
-        if (priority < quotaCutoff) {
-            refusal = "The dataset is over its read quota";
-        } else if (!hotPrefix.admit(prefix, request.count(), priority, nowMs)) {
-            refusal = "These keys' prefix is read so often that it holds up other reads, so it is limited";
-        } else if (!shedder.admit(
-                request.priority(),
-                relief,
-                request.timeoutMs(),
-                turns.queuedNanos(),
-                turns.workedNanos(),
-                turns.nowNanos())) {
-            refusal = "The server has more reads than it can finish";
+    Admission(ReadService reads, ReadGroup group, ReadMeters meters) {
+        this.reads = reads;
+        this.group = group;
+        this.meters = meters;
+    }
+
+    /** Takes the get, unless it is to be answered at once. */
+    boolean queues(BatchRead read) {
+        if (!queue.takes(group.waitedNanos, group.startNanos) || read.exchange().turn() == null) {
+            return false;
         }
-        int queueCutoff = Math.max(0, shedder.cutoff() - relief);
-        int generalCutoff = Math.max(quotaCutoff, popular ? 0 : queueCutoff);
-        int cutoff = Math.max(quotaCutoff, hotPrefix.cutoff(prefix, queueCutoff, nowMs));
-        if (refusal != null) {
-            meters.shed.increment();
-            throw new ShedException(refusal, cutoff, cutoff > generalCutoff);
+        turn = requireNonNull(read.exchange().turn());
+        Queued get = new Queued(read.withdraw(), read.exchange(), read.keys(), read.priority(), read.timeoutMs());
+        queue.add(get, read.dataset().getId(), read.prefix(), group.startNanos);
+        turn.afterSockets(this::work, backlogNanos);
+        return true;
+    }
+
+    /** The same for a request that names no dataset. */
+    boolean queuesProbe(ByteBuf request, Exchange exchange) {
+        if (queue.isEmpty()) {
+            return false;
         }
-        boolean busy = cutoff > 0 || turns.queuedNanos() > Shedder.TARGET_NANOS;
-        if (request.priority() == Priority.NONE || !(busy || request.traced())) {
-            return null;
+        queue.addProbe(
+                new Queued(
+                        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(request)), exchange, 0, 0, GetRequest.NO_TIMEOUT),
+                nowNanos());
+        return true;
+    }
+
+    /** Call it between gets. */
+    void makeRoom() {
+        while (bytes > MAX_BYTES) {
+            queue.work();
         }
-        return new LoadReport(
-                cutoff, cutoff > generalCutoff, turns.waitedNanos(), request.traced() ? meters::nanoTime : () -> 0);
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    private void work() {
+        try {
+            backlogNanos = queue.work();
+        } finally {
+            if (queue.isEmpty()) {
+                backlogNanos = 0;
+            } else {
+                requireNonNull(turn).afterSockets(this::work, backlogNanos);
+            }
+        }
+    }
+
+    @Override
+    public long nowNanos() {
+        return meters.nanoTime();
+    }
+
+    @Override
+    public void answer(Queued get, long waitedNanos, int cutoff, boolean ofPrefix) {
+        bytes -= get.request.readableBytes();
+        reads.serveQueued(group, get, get.inSocketNanos + waitedNanos, cutoff, ofPrefix);
+    }
+
+    @Override
+    public void refuse(Queued get, int cutoff, boolean ofPrefix) {
+        if (RequestCodec.datasetIdOf(get.request) == 0) {
+            answer(get, 0, 0, false);
+            return;
+        }
+        bytes -= get.request.readableBytes();
+        String cause = ofPrefix
+                ? "These keys' prefix is read so often that it holds up other reads, so it is limited"
+                : "The server has more reads than it can finish";
+        get.exchange.fail(meters.shed(cause, cutoff, ofPrefix));
+    }
+
+    @Override
+    public void flush() {
+        reads.flush(group);
+        requireNonNull(turn).sendReplies();
     }
 }

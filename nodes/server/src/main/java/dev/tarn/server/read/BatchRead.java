@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetQueue;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -106,18 +107,13 @@ final class BatchRead {
         dataset = found;
     }
 
-    /** Throws if the read is shed. */
-    void pass(Admission admission, long nowMs) {
-        load = admission.admit(request, dataset(), prefix(), nowMs);
-    }
-
-    /** For {@link HotPrefix}. A request counts as of one prefix if its first and last keys share it. */
-    private long prefix() {
+    /** For {@link GetQueue}. A request counts as of one prefix if its first and last keys share it. */
+    long prefix() {
         if (source().placement().columns() == 0 || request.count() == 0) {
-            return HotPrefix.NONE;
+            return GetQueue.NO_PREFIX;
         }
         long hash = prefixHash(0);
-        return hash == prefixHash(request.count() - 1) ? hash + request.datasetId() : HotPrefix.NONE;
+        return hash == prefixHash(request.count() - 1) ? hash + request.datasetId() : GetQueue.NO_PREFIX;
     }
 
     private long prefixHash(int key) {
@@ -446,6 +442,10 @@ final class BatchRead {
 
     int priority() {
         return request.priority();
+    }
+
+    boolean traced() {
+        return request.traced();
     }
 
     int timeoutMs() {

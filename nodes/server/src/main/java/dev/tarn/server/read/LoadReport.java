@@ -1,10 +1,14 @@
 package dev.tarn.server.read;
 
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ServerLoad;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one reply's {@link ServerLoad}. Each method counts the time since the last call. */
 final class LoadReport {
+    private static final LongSupplier UNTRACED = () -> 0;
+
     private final LongSupplier clock;
     private int cutoff;
     private boolean ofPrefix;
@@ -20,8 +24,17 @@ final class LoadReport {
         lapNanos = clock.getAsLong();
     }
 
-    /** Takes on a cutoff for the whole dataset, if that is higher. */
-    LoadReport withCutoff(int other) {
+    /** Null if the reply is to say nothing of the server's load. */
+    static @Nullable LoadReport of(int priority, int cutoff, boolean ofPrefix, long waitedNanos) {
+        return priority == Priority.NONE || (cutoff == 0 && waitedNanos < ServerLoad.LEAST_WAIT_NANOS)
+                ? null
+                : new LoadReport(cutoff, ofPrefix, waitedNanos, UNTRACED);
+    }
+
+    /** Adds what a second line says: its wait, and its cutoff for the whole dataset if that is higher. */
+    LoadReport after(int other, long waitedNanos) {
+        // A traced read's own clock counts that wait.
+        queueNanos += clock.equals(UNTRACED) ? waitedNanos : 0;
         ofPrefix &= cutoff > other;
         cutoff = Math.max(cutoff, other);
         return this;

@@ -27,7 +27,6 @@ final class ReadGroup {
     final LookupBatch lookups = new LookupBatch();
     final ErasureSieve sieve = new ErasureSieve();
     final EntryCopier copier = new EntryCopier(lookups);
-    final Admission admission;
     final ColdBatch cold = new ColdBatch(lookups);
 
     final DerivedValues derived;
@@ -36,6 +35,9 @@ final class ReadGroup {
     long startNanos;
 
     long startMs;
+
+    /** For how long it had waited by then. */
+    long waitedNanos;
 
     ReadTier lane = ReadTier.NETWORK;
 
@@ -46,8 +48,7 @@ final class ReadGroup {
 
     private int size;
 
-    ReadGroup(Catalog catalog, DerivedValues derived, Admission admission) {
-        this.admission = admission;
+    ReadGroup(Catalog catalog, DerivedValues derived) {
         this.catalog = catalog;
         this.derived = derived;
         excerpts = new ExcerptReader(lookups, derived);

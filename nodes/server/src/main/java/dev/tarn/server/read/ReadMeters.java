@@ -1,6 +1,6 @@
 package dev.tarn.server.read;
 
-import dev.tarn.net.Turns;
+import dev.tarn.protocol.get.ShedException;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -42,6 +42,12 @@ final class ReadMeters {
                 .register(registry);
     }
 
+    /** Counts a refusal. */
+    ShedException shed(String cause, int cutoff, boolean ofPrefix) {
+        shed.increment();
+        return new ShedException(cause, cutoff, ofPrefix);
+    }
+
     long keysRead() {
         return (long) keys.count();
     }
@@ -51,13 +57,13 @@ final class ReadMeters {
     }
 
     /** For requests that were answered together, and took one time, which it returns. */
-    long record(int requestCount, int keyCount, long byteCount, long startNanos) {
+    long record(int requestCount, int keyCount, long byteCount, long startNanos, long waitedNanos) {
         long nanos = nanoTime() - startNanos;
         requests.increment(requestCount);
         keys.increment(keyCount);
         bytes.increment((double) byteCount);
         latency.record(nanos, TimeUnit.NANOSECONDS);
-        recentMicros.recordValue(Math.max(1, (nanos + Turns.ofThisThread().waitedNanos()) / 1000));
+        recentMicros.recordValue(Math.max(1, (nanos + waitedNanos) / 1000));
         return nanos;
     }
 

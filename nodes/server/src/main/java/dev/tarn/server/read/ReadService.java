@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
-import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
@@ -37,7 +38,7 @@ public final class ReadService implements GetService {
     private final Quotas quotas = new Quotas();
     private final DerivedValues derived = new DerivedValues();
     private final WaitingReads waiting;
-    private final FastThreadLocal<ReadGroup> groups;
+    private final FastThreadLocal<Admission> admissions;
     private final Supplier<ReadGroup> newGroup;
     private final Executor mayBlock;
 
@@ -57,19 +58,15 @@ public final class ReadService implements GetService {
     /** @param mayBlock runs the reads that were set aside */
     public ReadService(Catalog catalog, Loop loop, Executor mayBlock, MeterRegistry registry) {
         this.loop = loop;
-        asideReads = new AsideReads(mayBlock, Runtime.getRuntime().maxMemory());
+        asideReads = new AsideReads(mayBlock, Runtime.getRuntime().maxMemory(), loop::nowNanos);
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
         this.mayBlock = mayBlock;
-        newGroup = () -> new ReadGroup(catalog, derived, new Admission(quotas, meters, loop));
-        groups = perThread(newGroup);
-    }
-
-    private static FastThreadLocal<ReadGroup> perThread(Supplier<ReadGroup> create) {
-        return new FastThreadLocal<>() {
+        newGroup = () -> new ReadGroup(catalog, derived);
+        admissions = new FastThreadLocal<>() {
             @Override
-            protected ReadGroup initialValue() {
-                return create.get();
+            protected Admission initialValue() {
+                return new Admission(ReadService.this, newGroup.get(), meters);
             }
         };
     }
@@ -86,7 +83,9 @@ public final class ReadService implements GetService {
 
     /** Only right after a flush. */
     void forgetThisThread() {
-        groups.remove();
+        if (admissions.get().isEmpty()) {
+            admissions.remove();
+        }
     }
 
     long keysRead() {
@@ -95,40 +94,73 @@ public final class ReadService implements GetService {
 
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
-        ReadGroup group = groups.get();
-        boolean alone = !ReadGroup.isBatchable(request);
-        if (alone) {
-            flush();
+        Admission admission = admissions.get();
+        admission.makeRoom();
+        if (RequestCodec.datasetIdOf(request) == 0 && admission.queuesProbe(request, exchange)) {
+            return;
         }
+        ReadGroup group = admission.group;
+        boolean alone = open(group, request);
         if (group.size() == 0) {
-            group.startNanos = meters.nanoTime();
-            group.startMs = loop.nowMs();
+            Turn turn = exchange.turn();
+            group.waitedNanos = turn == null ? 0 : turn.waitedNanos(group.startNanos);
         }
-        join(group, request, exchange);
+        join(group, request, exchange, admission, 0, false);
         if (alone || group.isFull()) {
-            flush();
+            flush(group);
+        }
+    }
+
+    /** Answers a get whose turn has come, by the group's next flush. */
+    void serveQueued(ReadGroup group, Admission.Queued get, long waitedNanos, int cutoff, boolean ofPrefix) {
+        boolean alone = open(group, get.request);
+        group.waitedNanos = waitedNanos;
+        join(group, get.request, get.exchange, null, cutoff, ofPrefix);
+        if (alone || group.isFull()) {
+            flush(group);
         }
     }
 
     /** For an application's own thread, which would keep a group of its own, and all behind it, for as long as it lives. */
     public void serveAlone(ByteBuf request, Exchange exchange) {
         ReadGroup group = requireNonNullElseGet(loneGroups.pollFirst(), newGroup);
-        group.startNanos = meters.nanoTime();
-        group.startMs = loop.nowMs();
-        join(group, request, exchange);
+        open(group, request);
+        join(group, request, exchange, null, 0, false);
         flush(group);
         loneGroups.offerFirst(group);
     }
 
-    private void join(ReadGroup group, ByteBuf request, Exchange exchange) {
+    /** Readies the group for a request, and returns whether that must be its only one. */
+    private boolean open(ReadGroup group, ByteBuf request) {
+        boolean alone = !ReadGroup.isBatchable(request);
+        if (alone) {
+            flush(group);
+        }
+        if (group.size() == 0) {
+            group.startNanos = meters.nanoTime();
+            group.startMs = loop.nowMs();
+        }
+        return alone;
+    }
+
+    /** @param admission null if the get is not to be queued */
+    private void join(
+            ReadGroup group,
+            ByteBuf request,
+            Exchange exchange,
+            @Nullable Admission admission,
+            int cutoff,
+            boolean ofPrefix) {
         BatchRead read = group.add();
         int firstKey = group.lookups.count();
         try {
             read.parse(request, exchange);
-            read.pass(group.admission, group.startMs);
-            read.admit(group.startMs);
-            if (!setAside(read, group.startNanos)) {
-                return;
+            if (admission == null || !admission.queues(read)) {
+                read.load = passQuota(read, group.waitedNanos, cutoff, ofPrefix);
+                read.admit(group.startMs);
+                if (!setAside(read, group.startNanos)) {
+                    return;
+                }
             }
         } catch (RuntimeException e) {
             exchange.fail(TarnException.from(e));
@@ -137,12 +169,25 @@ public final class ReadService implements GetService {
         group.remove(group.size() - 1);
     }
 
-    @Override
-    public void flush() {
-        flush(groups.get());
+    /** A quota's cutoff is the floor of its dataset's lines. Throws if the read is below it, or returns what the reply is to say. */
+    private @Nullable LoadReport passQuota(BatchRead read, long waitedNanos, int linesCutoff, boolean ofPrefix) {
+        int floor = quotas.cutoff(read.dataset(), loop);
+        int cutoff = Math.max(floor, linesCutoff);
+        boolean onlyOfPrefix = ofPrefix && cutoff > floor;
+        if (Math.max(0, read.priority()) < floor) {
+            throw meters.shed("The dataset is over its read quota", cutoff, onlyOfPrefix);
+        }
+        return read.traced()
+                ? new LoadReport(cutoff, onlyOfPrefix, waitedNanos, meters::nanoTime)
+                : LoadReport.of(read.priority(), cutoff, onlyOfPrefix, waitedNanos);
     }
 
-    private void flush(ReadGroup group) {
+    @Override
+    public void flush() {
+        flush(admissions.get().group);
+    }
+
+    void flush(ReadGroup group) {
         try {
             if (group.size() > 0) {
                 group.lookups.locate();
@@ -191,7 +236,7 @@ public final class ReadService implements GetService {
             }
         }
         if (requests > 0) {
-            long nanos = meters.record(requests, keys, bytes, group.startNanos);
+            long nanos = meters.record(requests, keys, bytes, group.startNanos, group.waitedNanos);
             for (int member = 0; member < group.size(); member++) {
                 group.get(member).count(nanos, group.startNanos + member);
             }
@@ -228,7 +273,7 @@ public final class ReadService implements GetService {
         private final long charge;
         private final int priority;
         private final int timeoutMs;
-        private final long queuedNanos = loop.nowNanos();
+        private final int keys;
         private @Nullable LoadReport load;
 
         Aside(BatchRead read) {
@@ -236,6 +281,7 @@ public final class ReadService implements GetService {
             exchange = read.exchange();
             load = read.load;
             datasetId = read.dataset().getId();
+            keys = read.keys();
             priority = read.priority();
             timeoutMs = read.timeoutMs();
             deadlineMs = loop.nowMs() + timeoutMs;
@@ -251,8 +297,7 @@ public final class ReadService implements GetService {
                 group.startNanos = startNanos;
                 group.lane = lane;
                 try {
-                    Runnable end = () -> end(group, done);
-                    fetch(group, lane == ReadTier.DISK ? admitToDisk(end) : end);
+                    fetch(group, () -> end(group, done));
                 } catch (Postponed e) {
                     clear(group, done);
                     answer(e.lane, startNanos);
@@ -263,26 +308,33 @@ public final class ReadService implements GetService {
                 }
             };
             if (lane == ReadTier.DISK) {
-                asideReads.runAtDisk(datasetId, exchange.isOnItsThread() ? exchange::resume : mayBlock, read);
+                asideReads.runAtDisk(datasetId, new AtDisk(read));
             } else {
                 asideReads.run(datasetId, lane, read);
             }
         }
 
-        /** Throws if the read is shed. Otherwise returns the task, which now also counts the disk's time. */
-        private Runnable admitToDisk(Runnable fetched) {
-            DiskAdmission disk = asideReads.diskOf(datasetId);
-            long nowNanos = loop.nowNanos();
-            try {
-                load = disk.admit(priority, timeoutMs, load, nowNanos - queuedNanos, nowNanos);
-            } catch (ShedException e) {
-                meters.shed.increment();
-                throw e;
+        private final class AtDisk extends AsideReads.DiskRead {
+            private final AsideReads.Read read;
+
+            AtDisk(AsideReads.Read read) {
+                super(keys, priority, timeoutMs, exchange.isOnItsThread() ? exchange::resume : mayBlock);
+                this.read = read;
             }
-            return () -> {
-                fetched.run();
-                disk.onFetched(loop.nowNanos() - nowNanos);
-            };
+
+            @Override
+            void start(long waitedNanos, int cutoff, Runnable done) {
+                load = load == null
+                        ? LoadReport.of(priority, cutoff, false, waitedNanos)
+                        : load.after(cutoff, waitedNanos);
+                read.start(done);
+            }
+
+            @Override
+            void refuse(int cutoff) {
+                asideReads.release(datasetId, charge);
+                exchange.fail(meters.shed("The server's disk has more reads than it can finish", cutoff, false));
+            }
         }
 
         private void fetch(ReadGroup group, Runnable then) {

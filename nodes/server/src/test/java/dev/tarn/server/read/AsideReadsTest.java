@@ -2,15 +2,19 @@ package dev.tarn.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.protocol.get.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class AsideReadsTest {
+    private long nowNanos;
     private final Queue<Runnable> threads = new ArrayDeque<>();
-    private final AsideReads reads = new AsideReads(threads::add, 8L << 30);
+    private final AsideReads reads = new AsideReads(threads::add, 8L << 30, () -> nowNanos);
 
     @Test
     void aDatasetThatTakesAllThatItCanLeavesRoomForAnother() {
@@ -27,7 +31,7 @@ class AsideReadsTest {
 
     @Test
     void largeReadsOfAllDatasetsTakeTurnsOnASmallHeap() {
-        AsideReads few = new AsideReads(threads::add, 1L << 30);
+        AsideReads few = new AsideReads(threads::add, 1L << 30, () -> 0);
         List<Integer> order = new ArrayList<>();
         for (int dataset : List.of(1, 1, 1, 2, 3)) {
             few.run(dataset, ReadTier.LARGE, done -> {
@@ -60,5 +64,39 @@ class AsideReadsTest {
             threads.remove().run();
         }
         assertThat(order).hasSize(101).startsWith(1, 1, 2);
+    }
+
+    /** The disk takes 10,000 reads a second, and gets 30,000 from clients that keep nothing back. */
+    @Test
+    void anOverloadedDiskStaysBusyWithAShortQueueAndSaysSo() {
+        Random random = new Random(1);
+        Queue<Runnable> atDisk = new ArrayDeque<>();
+        List<Long> waits = new ArrayList<>();
+        List<Integer> cutoffs = new ArrayList<>();
+        for (int arrived = 0; arrived < 120_000; arrived++) {
+            nowNanos = arrived * 100_000L / 3;
+            boolean counts = arrived >= 60_000;
+            reads.runAtDisk(1, new AsideReads.DiskRead(1, Priority.draw(random.nextInt()), 100, Runnable::run) {
+                @Override
+                void start(long waitedNanos, int cutoff, Runnable done) {
+                    atDisk.add(done);
+                    if (counts) {
+                        waits.add(waitedNanos);
+                        cutoffs.add(cutoff);
+                    }
+                }
+
+                @Override
+                void refuse(int cutoff) {
+                    assertThat(cutoff).isPositive();
+                }
+            });
+            if (arrived % 3 == 0 && !atDisk.isEmpty()) {
+                atDisk.remove().run();
+            }
+        }
+        assertThat(waits.size()).isGreaterThan(19_000);
+        assertThat(Collections.max(waits)).isLessThan(30_000_000);
+        assertThat(cutoffs.getLast()).isBetween(Priority.HALVING, 2 * Priority.HALVING);
     }
 }

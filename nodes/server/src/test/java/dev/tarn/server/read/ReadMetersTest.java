@@ -12,7 +12,7 @@ class ReadMetersTest {
 
     private void record(int reads, long micros) {
         for (int i = 0; i < reads; i++) {
-            meters.record(1, 1, 1, meters.nanoTime() - 1000 * micros);
+            meters.record(1, 1, 1, meters.nanoTime() - 1000 * micros, 0);
         }
     }
 

@@ -1,0 +1,207 @@
+package dev.tarn.protocol.get;
+
+import com.google.common.math.DoubleMath;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gets of one tenant that wait for a thread or for the disk. They are answered in order of arrival, and a {@link Priority}
+ * cutoff decides which are not answered at all. Replies carry the cutoff, and clients keep back what is below it, since a refusal
+ * costs a server nearly as much as a small read. Not thread-safe. See journal/queue.md.
+ *
+ * <ol>
+ *   <li>The cutoff follows a debt: the backlog, plus the time for which that has been too long, minus the time for which the line
+ *       has been empty.
+ *   <li>If a long line goes on getting over twice what it can answer, the cutoff jumps to where that load fits.
+ *   <li>A get is refused if its time is nearly up, or if it is below the cutoff of a line that is too long. One with time to spare
+ *       sits out a burst.
+ * </ol>
+ */
+public final class Line<G extends Line.Get> {
+    /** The backlog that an overloaded line aims at, and the window in which it counts its load. */
+    public static final long TARGET_NANOS = 10_000_000;
+
+    /** A debt is counted in halvings of the load. So much is a hiccup's, and sets no cutoff. */
+    private static final double FREE_DEBT = 0.7;
+
+    private static final double BACKLOG_NANOS_PER_HALVING = 100e6;
+    private static final double EMPTY_NANOS_PER_HALVING = 280e6;
+    /** A backlog beyond the target counts once more for each such time that it lasts. The pace is measured over half of it. */
+    private static final double LASTING_NANOS = 800e6;
+
+    /** Fewer gets wait because the process is starved or paused, which refusing them doesn't help. */
+    private static final int FEWEST_QUEUED = 8;
+    /** What a get costs beside its keys, counted in keys. */
+    private static final int WORK_PER_GET = 10;
+
+    /** What a line knows of a get. */
+    public static class Get {
+        public final int work;
+
+        final long timeoutNanos;
+        int priority;
+        long joinedNanos;
+
+        public Get(int keys, int priority, int timeoutMs) {
+            work = keys + WORK_PER_GET;
+            this.priority = priority;
+            timeoutNanos = timeoutMs * 1_000_000L;
+        }
+
+        /** For how long it has been in its line. */
+        public long waitedNanos(long nowNanos) {
+            return Math.max(0, nowNanos - joinedNanos);
+        }
+    }
+
+    private final Queue<G> gets = new ArrayDeque<>();
+    private final Consumer<G> refuse;
+    private long queuedWork;
+    /** The debt but for the backlog. */
+    private double arrears;
+
+    private long polledNanos;
+    private long lastWithoutCutoffNanos;
+    private int draws;
+
+    // The pace, and the work that the next poll will have timed.
+    private double nanosPerWork;
+    private double pacedNanos;
+    private long untimedWork;
+
+    // Of the present window, but for the last one's load.
+    private long windowNanos;
+    private int windowCutoff;
+    private long passedWork;
+    private boolean beganLong;
+    private double load;
+
+    /** @param refuse takes each get that will not be answered */
+    public Line(Consumer<G> refuse, long nowNanos) {
+        this.refuse = refuse;
+        polledNanos = nowNanos;
+        lastWithoutCutoffNanos = nowNanos;
+        windowNanos = nowNanos;
+    }
+
+    public void add(G get, long nowNanos) {
+        if (gets.isEmpty()) {
+            arrears = Math.max(0, arrears - (double) Math.max(0, nowNanos - polledNanos) / EMPTY_NANOS_PER_HALVING);
+            polledNanos = nowNanos;
+            untimedWork = 0;
+        }
+        lastWithoutCutoffNanos = cutoff() == 0 ? nowNanos : lastWithoutCutoffNanos;
+        countLoad(nowNanos);
+        // Steps of the golden ratio spread evenly.
+        get.priority = get.priority == Priority.NONE ? Priority.draw(++draws * 0x9E3779B9) : get.priority;
+        get.joinedNanos = nowNanos;
+        passedWork += get.priority >= windowCutoff ? get.work : 0;
+        keepOrRefuse(get, cutoff(), backlogNanos(), nowNanos);
+    }
+
+    private void keepOrRefuse(G get, int cutoff, double backlogNanos, long nowNanos) {
+        if (get.priority < cutoff
+                && backlogNanos > TARGET_NANOS
+                && 4 * ((double) (nowNanos - lastWithoutCutoffNanos) + backlogNanos) > (double) get.timeoutNanos) {
+            refuse.accept(get);
+        } else {
+            gets.add(get);
+            queuedWork += get.work;
+        }
+    }
+
+    private void countLoad(long nowNanos) {
+        if (nowNanos - windowNanos < TARGET_NANOS) {
+            return;
+        }
+        load = (double) passedWork * nanosPerWork / (double) (nowNanos - windowNanos);
+        double backlogNanos = backlogNanos();
+        if (beganLong && load > 2) {
+            double halvings = (double) windowCutoff / Priority.HALVING + DoubleMath.log2(load);
+            queuedWork = 0;
+            for (int left = gets.size(); left > 0; left--) {
+                keepOrRefuse(gets.remove(), Priority.cutoff(halvings), backlogNanos, nowNanos);
+            }
+            arrears = Math.max(arrears, FREE_DEBT + halvings - backlogsDebt());
+        }
+        beganLong = backlogNanos > 4 * TARGET_NANOS;
+        windowNanos = nowNanos;
+        windowCutoff = cutoff();
+        passedWork = 0;
+    }
+
+    /** The next get to answer; null if none is left. */
+    public @Nullable G poll(long nowNanos) {
+        if (gets.isEmpty()) {
+            return null;
+        }
+        // A longer gap was a pause, and says nothing of the load.
+        double nanos = (double) Math.max(0, Math.min(TARGET_NANOS, nowNanos - polledNanos));
+        polledNanos = nowNanos;
+        if (untimedWork > 0 && nanos > 0) {
+            notePace((double) untimedWork, nanos);
+            untimedWork = 0;
+        }
+        countLoad(nowNanos);
+        // A backlog that is being worked off at half the pace or more needs no higher cutoff.
+        if (load > 0.5 && cutoff() < Priority.CLOSED) {
+            arrears = Math.max(
+                    0, arrears + (backlogsDebt() - TARGET_NANOS / BACKLOG_NANOS_PER_HALVING) * nanos / LASTING_NANOS);
+        }
+        for (G get; (get = gets.poll()) != null; ) {
+            queuedWork -= get.work;
+            if (get.waitedNanos(nowNanos) <= get.timeoutNanos / 5 * 4) {
+                untimedWork += get.work;
+                return get;
+            }
+            refuse.accept(get);
+        }
+        return null;
+    }
+
+    /**
+     * Notes what gets cost while none waited behind them. Without that history, a slow moment would pass for an overload.
+     *
+     * @param times for how many such turns this one stands
+     */
+    public void noteCalmTurn(long work, double nanos, int times) {
+        double weight = Math.min(times, TARGET_NANOS / Math.max(1, nanos));
+        notePace(weight * (double) work, weight * Math.max(1, nanos));
+    }
+
+    /** A geometric mean, so that neither a hiccup nor a past of far cheaper gets outweighs the rest. */
+    private void notePace(double work, double nanos) {
+        pacedNanos = Math.min(LASTING_NANOS / 2, pacedNanos + nanos);
+        double sample = nanos / work;
+        nanosPerWork = nanosPerWork == 0 ? sample : nanosPerWork * Math.pow(sample / nanosPerWork, nanos / pacedNanos);
+    }
+
+    public int size() {
+        return gets.size();
+    }
+
+    /** The lowest priority that clients should send. */
+    public int cutoff() {
+        return Priority.cutoff(arrears + backlogsDebt() - FREE_DEBT);
+    }
+
+    /** Whether it is empty, and has been for so long that its cutoff is gone. */
+    public boolean isCalm(long nowNanos) {
+        return gets.isEmpty() && nowNanos >= calmAtNanos();
+    }
+
+    long calmAtNanos() {
+        return polledNanos + (long) (Math.max(0, arrears - FREE_DEBT) * EMPTY_NANOS_PER_HALVING);
+    }
+
+    private double backlogsDebt() {
+        return Math.min(2, backlogNanos() / BACKLOG_NANOS_PER_HALVING);
+    }
+
+    /** How long its gets will take. */
+    private double backlogNanos() {
+        return gets.size() < FEWEST_QUEUED ? 0 : (double) queuedWork * nanosPerWork;
+    }
+}
