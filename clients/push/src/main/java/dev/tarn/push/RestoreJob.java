@@ -2,6 +2,8 @@ package dev.tarn.push;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.IntFunction;
+import dev.tarn.protocol.rules.ResendRules;
 import com.google.common.collect.Lists;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Internal;
@@ -78,7 +80,12 @@ public final class RestoreJob {
      * @param confirmed whether it may replace rows and writes
      */
     public CompletableFuture<ClusterState> hold(boolean confirmed) {
-        BeginRestore.Builder begin = BeginRestore.newBuilder().setId(id).setConfirmed(confirmed);
+        return hold(confirmed, false);
+    }
+
+    /** @param separateKeys whether no other writer has the feeds' keys, so that other writes needn't wait for the feeds */
+    public CompletableFuture<ClusterState> hold(boolean confirmed, boolean separateKeys) {
+        BeginRestore.Builder begin = BeginRestore.newBuilder().setId(id).setConfirmed(confirmed).setSeparateKeys(separateKeys);
         for (Part part : parts) {
             begin.addDatasetIds(part.dataset.getId());
             part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
@@ -132,13 +139,17 @@ public final class RestoreJob {
         }
         FeedRewind.Plan plan = part.feeds.get().plan(admin.state(), held);
         int partitions = plan.feeds().isEmpty() ? 0 : held.getSpec().getPartitions();
-        return StreamMarks.all(IntStream.range(0, partitions)
-                        .mapToObj(
-                                partition -> client.log().append(Topic.stream(held), partition, plan.record(partition)))
-                        .toList())
+        return append(held, ResendRules.refusesWrites(held) ? partitions : 0, unused -> StreamMarks.announceRestore(held))
+                .thenCompose(announced -> append(held, partitions, plan::record))
                 .thenApply(offsets -> begin.addAllRestoredFeeds(plan.feeds())
                         .addAllRestoredOrigins(plan.origins())
                         .build());
+    }
+
+    private CompletableFuture<List<Long>> append(Dataset dataset, int partitions, IntFunction<byte[]> record) {
+        return StreamMarks.all(IntStream.range(0, partitions)
+                .mapToObj(partition -> client.log().append(Topic.stream(dataset), partition, record.apply(partition)))
+                .toList());
     }
 
     /** Once all pushes are sealed. Completes with their version when the healthy regions serve that, and the feeds go on. */

@@ -163,6 +163,17 @@ final class StreamSink implements Sink {
             feed = opened;
             // No write counts after one that the log has lost.
         } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));
+        reportCaughtUp(rows, feed);
+    }
+
+    /** After a restore a query sends no batch again but its current one. */
+    private void reportCaughtUp(StreamRows rows, FeedEpoch feed) {
+        patiently(target, client -> {
+            if (feed.feed().getRestored()) {
+                feed.reportCaughtUp(client.admin(), rows.dataset());
+            }
+            return true;
+        });
     }
 
     /** Throws if the dataset's rows and the checkpoint disagree on how far the query has come. */

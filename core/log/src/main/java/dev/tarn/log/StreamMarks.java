@@ -78,6 +78,11 @@ public final class StreamMarks {
                 .toByteArray();
     }
 
+    /** One that a log node takes only once it has heard of the dataset's restore, and then remembers. */
+    public static byte[] announceRestore(Dataset dataset) {
+        return mark(dataset).setRestoreSteps(dataset.getRestoreSteps()).build().toByteArray();
+    }
+
     /** Says that the log's time has stepped over so much since the record before. It expires nothing. */
     public static byte[] step(long skippedMs) {
         return StreamRecord.newBuilder()

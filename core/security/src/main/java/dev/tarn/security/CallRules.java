@@ -130,6 +130,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RETIRE_REPEATED,
                     ADVANCE_GROWTH,
                     ADVANCE_RESTORE,
+                    END_RESENDS,
                     RESEAL_PUSH,
                     MEND_REWRITE,
                     LOSS_MARKED -> caller.requireNode();

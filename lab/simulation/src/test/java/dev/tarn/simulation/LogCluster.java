@@ -1,5 +1,11 @@
 package dev.tarn.simulation;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
@@ -77,9 +83,23 @@ final class LogCluster {
     }
 
     CompletableFuture<Long> save(Topic topic, int partition, byte[] value) {
+        if (isFenced(topic, value)) {
+            return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "The feeds are catching up"));
+        }
         CompletableFuture<Long> saved = memory.append(topic, partition, value);
         scheduler.when(saved, _ -> saved(topic, partition, value), _ -> {});
         return saved;
+    }
+
+    /** As a log node's RestoreFence. */
+    private boolean isFenced(Topic topic, byte[] value) {
+        try {
+            return topic.kind() == Topic.Kind.STREAM
+                    && States.dataset(truth.state(), topic.datasetId()).filter(ResendRules::refusesWrites).isPresent()
+                    && ResendRules.isPlainWrite(StreamRecord.parseFrom(value));
+        } catch (InvalidProtocolBufferException malformed) {
+            return true;
+        }
     }
 
     private void saved(Topic topic, int partition, byte[] value) {

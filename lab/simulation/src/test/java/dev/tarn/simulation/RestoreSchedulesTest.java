@@ -11,17 +11,34 @@ class RestoreSchedulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestoreIsFinishedOrUndoneWhereverItsCommandDies(boolean ofGroup) {
-        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / (ofGroup ? 500 : 300));
+        Multiset<String> done = run(ofGroup, false);
+        if (count(ofGroup) >= 4) {
+            assertThat(done).contains("restore", "undone restore", "patch during a restore", "kill at a task");
+        }
+    }
+
+    /** S1605. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsSavedBeneathTheMessagesThatFeedsSendAgain(boolean ofGroup) {
+        Multiset<String> done = run(ofGroup, true);
+        if (count(ofGroup) >= 4) {
+            assertThat(done).contains("restore", "undone restore", "resend", "restore while the feeds are behind");
+        }
+    }
+
+    private static long count(boolean ofGroup) {
+        return Math.max(1, Long.getLong("simulation.schedules", 2_000) / (ofGroup ? 500 : 300));
+    }
+
+    private static Multiset<String> run(boolean ofGroup, boolean awaited) {
         Multiset<String> done = ConcurrentHashMultiset.create();
         Schedules.check(
                 Long.getLong("simulation.seed", 1),
-                count,
+                count(ofGroup),
                 _ -> Shape.of(3, 1),
-                simulation -> new RestoreUser(simulation, done, ofGroup).run());
-
-        System.out.println(count + " schedules passed, with " + done);
-        if (count >= 4) {
-            assertThat(done).contains("restore", "undone restore", "patch during a restore", "kill at a task");
-        }
+                simulation -> new RestoreUser(simulation, done, ofGroup, awaited).run());
+        System.out.println(count(ofGroup) + " schedules passed, with " + done);
+        return done;
     }
 }

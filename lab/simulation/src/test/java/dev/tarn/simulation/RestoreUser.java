@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
 
+import dev.tarn.client.RecordWrite;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
@@ -29,6 +30,8 @@ import java.util.function.Supplier;
  * Restores a dataset or a group beside its feeds, writers, patches, checkpoints, growth and faults. The command is killed or gives up at any
  * step. The oracle knows nothing of marks or stages: a served restore has the backup, all that came after its cut, and then the feed's
  * messages since the backup. Any other restore changes nothing.
+ *
+ * <p>With an awaited feed, nothing else may be saved between a served restore's cut and the last message that is sent again.
  */
 final class RestoreUser {
     private final class Member {
@@ -43,6 +46,11 @@ final class RestoreUser {
         int counted;
 
         int countedInBackup;
+        /** Whether a restore has been served since the feed last caught up. */
+        boolean isBehind;
+        /** What was taken since the last restore's cut, though it would lie beneath the messages that are sent again. */
+        final List<String> overtaken = new ArrayList<>();
+
         SimBackup backup;
         Version current = Version.EMPTY;
 
@@ -89,10 +97,14 @@ final class RestoreUser {
     private final UserCommands commands;
     private final SimClient user;
     private final List<Member> members;
+    /** Whether the feeds are of the kind that a restore waits for. */
+    private final boolean awaited;
+
     private int ranks;
     private boolean calm = true;
 
-    RestoreUser(Simulation simulation, Multiset<String> done, boolean ofGroup) {
+    RestoreUser(Simulation simulation, Multiset<String> done, boolean ofGroup, boolean awaited) {
+        this.awaited = awaited;
         this.simulation = simulation;
         this.done = done;
         world = simulation.world;
@@ -134,6 +146,9 @@ final class RestoreUser {
         await(user.admin().createDataset(spec, Oracle.SCHEMA));
         await(user.admin().submit(UserFeed.creation(member.name)));
         member.writes.write(true);
+        if (awaited) {
+            await(member.feed.put(feed -> feed.setRounds(1), false));
+        }
     }
 
     private void work(int steps) {
@@ -223,7 +238,11 @@ final class RestoreUser {
         } while (!sealing && world.oneIn(3) && done.add("next restore at once"));
         for (Member member : members) {
             world.scheduler.await(PATIENCE_MS, () -> {
-                member.writes.write(calm);
+                if (awaited) {
+                    intrude(member);
+                } else {
+                    member.writes.write(calm);
+                }
                 world.scheduler.runFor(3_000);
                 return member.feed.describe().hasRestore() ? Optional.of("the restore has no end") : Optional.empty();
             });
@@ -232,6 +251,54 @@ final class RestoreUser {
         world.scheduler.check(
                 served.isEmpty() || served.size() == members.size(), () -> "Only a part of the group was restored");
         done.add(served.isEmpty() ? "undone restore" : "restore");
+        if (awaited && world.oneIn(4) && done.add("restore while the feeds are behind")) {
+            restore();
+        } else if (awaited) {
+            members.forEach(this::resend);
+        }
+    }
+
+    /** Tries a write, and a push or a patch. None of them has a key that the oracle knows, so an unknown outcome does no harm. */
+    private void intrude(Member member) {
+        var write = world.pick(simulation.traffic.clients())
+                .tarn()
+                .records(member.name)
+                .writeAsync(List.of(RecordWrite.delete(Oracle.KEYS + 1)));
+        if (await(write).failure() == null) {
+            member.overtaken.add("a write");
+        }
+        if (cut(member).filter(cut -> begins(member, cut)).isPresent()) {
+            member.overtaken.add("a push or a patch");
+        }
+    }
+
+    private Optional<Cut> cut(Member member) {
+        return commands.attempt("cut", Cut.take(user.tarn(), member.name, Duration.ZERO), false);
+    }
+
+    private boolean begins(Member member, Cut cut) {
+        PushOptions options = world.oneIn(2) ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT;
+        Optional<PushJob> job = commands.attempt("intrusion", PushJob.begin(user.tarn(), member.name, AsOf.cut(cut), 0, options), false);
+        job.ifPresent(begun -> commands.attempt("abort", begun.abort("It was only a try").thenApply(_ -> true), false));
+        return job.isPresent();
+    }
+
+    private void resend(Member member) {
+        boolean behind = member.isBehind;
+        Optional<Cut> early = cut(member);
+        if (behind) {
+            intrude(member);
+            world.scheduler.check(
+                    member.overtaken.isEmpty(), () -> "Old messages will land on top of " + member.overtaken);
+        }
+        boolean resends = member.counted < member.messages.size();
+        member.catchUp();
+        member.feed.reportCaughtUp();
+        member.isBehind = false;
+        if (behind && resends && early.isPresent()) {
+            world.scheduler.check(!begins(member, early.get()), () -> "Old messages count on top of a late push");
+            done.add("resend");
+        }
     }
 
     private boolean noteIfServed(Load load) {
@@ -243,6 +310,7 @@ final class RestoreUser {
             member.current = member.current.after(load.data);
             member.judge.served(push.getVersion(), member.current);
             member.counted = member.countedInBackup;
+            member.isBehind = true;
             member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
         });
         return served.isPresent();
@@ -299,10 +367,15 @@ final class RestoreUser {
             }
             for (Load load : loads) {
                 Member member = load.member;
-                writeSome(member);
+                if (awaited) {
+                    member.overtaken.clear();
+                    intrude(member);
+                } else {
+                    writeSome(member);
+                }
                 member.addMessage();
                 member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
-                if (world.oneIn(2)) {
+                if (!awaited && world.oneIn(2)) {
                     patch(member);
                 }
             }

@@ -1,5 +1,10 @@
 package dev.tarn.simulation;
 
+import java.util.function.UnaryOperator;
+import java.util.concurrent.CompletableFuture;
+import dev.tarn.proto.PutFeed;
+import dev.tarn.proto.Command;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
@@ -37,6 +42,29 @@ record SimFeed(World world, SimClient client, String dataset, Session session) {
                         .map(failure -> "a feed's write is not saved: " + failure.getMessage());
             });
         }
+    }
+
+    /** Returns once the dataset is open. */
+    void reportCaughtUp() {
+        world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
+            if (ResendRules.awaits(describe(), 0)) {
+                world.scheduler.await(
+                        RandomUser.PATIENCE_MS, "A report", put(feed -> feed, true).handle((_, _) -> true));
+            }
+            return ResendRules.isClosed(describe()) ? Optional.of("the dataset stays closed") : Optional.empty();
+        });
+    }
+
+    CompletableFuture<?> put(UnaryOperator<Feed.Builder> change, boolean caughtUp) {
+        Feed before = feed();
+        return client.admin()
+                .submit(Command.newBuilder()
+                        .setDataset(dataset)
+                        .setPutFeed(PutFeed.newBuilder()
+                                .setBefore(before)
+                                .setAfter(change.apply(before.toBuilder()))
+                                .setCaughtUp(caughtUp))
+                        .build());
     }
 
     Feed feed() {

@@ -139,7 +139,7 @@ public final class BrokerNode implements RunningNode {
         health = new NodeTroubles(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         servers = new KnownWitnesses(cluster, state, toServers);
-        AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
+        NotedHeartbeats notedHeartbeats = new NotedHeartbeats(layout, disk);
         WriteRates rates = new WriteRates(layout, state, transport.loop()::nowMs, metrics);
         toServers.loop().repeat(FORGET_DELETED_MS, rates::forgetDeletedDatasets);
         parts = new NodeParts(
@@ -158,8 +158,8 @@ public final class BrokerNode implements RunningNode {
                 rates,
                 new Notes(disk, health, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
-                acceptedLosses,
-                new LostOffsets(layout, state, acceptedLosses, transport.loop()::nowMs, this::isProvenToLead),
+                notedHeartbeats,
+                new LostOffsets(layout, state, notedHeartbeats, transport.loop()::nowMs, this::isProvenToLead),
                 new TimedAppends(layout, timekeeper::time, timekeeper::steps),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),

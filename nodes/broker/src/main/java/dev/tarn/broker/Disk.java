@@ -174,6 +174,7 @@ final class Disk {
                 .addAllStoredMetadata(storedMetadata)
                 .setDirectoryId(current.getDirectoryId())
                 .putAllAcceptedLosses(current.getAcceptedLossesMap())
+                .putAllRestoreSteps(current.getRestoreStepsMap())
                 .putAllFounders(current.getFoundersMap());
     }
 }

@@ -71,7 +71,7 @@ final class LossWatch implements AutoCloseable {
     void beforeStart(boolean overridden) throws IOException, InterruptedException {
         node.peers().askForEnds().values().forEach(report -> {
             fence.raise(report.getPossibleLossMs());
-            node.acceptedLosses().learn(report.getAcceptedLossesMap());
+            node.notedHeartbeats().learn(report);
         });
         if (overridden) {
             announce();

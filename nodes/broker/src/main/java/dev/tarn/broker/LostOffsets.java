@@ -28,12 +28,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /**
  * Gives no write an offset below a cut, as it would once the log has lost its end. No version would read that write.
  * Heartbeats still fill those offsets. It also tells a writer that asks whether it has missed a loss, after which its
- * offsets may be those of lost records. Its index of the datasets serves {@link UnshownSchemas} too. Any thread may call.
+ * offsets may be those of lost records. Its index of the datasets serves {@link UnshownSchemas} and {@link RestoreFence} too. Any thread may call.
  */
 final class LostOffsets {
     private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
-    private final AcceptedLosses accepted;
+    private final NotedHeartbeats accepted;
     private final LongSupplier monotonicMs;
     private final Leadership leadership;
     private final Map<TopicPartition, Shortfall> shortfalls = new ConcurrentHashMap<>();
@@ -64,7 +64,7 @@ final class LostOffsets {
     LostOffsets(
             KafkaLayout layout,
             Supplier<ClusterState> state,
-            AcceptedLosses accepted,
+            NotedHeartbeats accepted,
             LongSupplier monotonicMs,
             Leadership leadership) {
         this.layout = layout;
@@ -83,8 +83,13 @@ final class LostOffsets {
 
     private Optional<ApiException> objection(
             long datasetId, TopicPartition partition, long end, MemoryRecords records) {
-        int losses = accepted.of(datasetId);
+        int losses = accepted.losses(datasetId);
         Known known = datasets().get(datasetId);
+        Optional<ApiException> closed = RestoreFence.objection(
+                known == null ? Dataset.getDefaultInstance() : known.dataset(), accepted.restoreSteps(datasetId), records);
+        if (closed.isPresent()) {
+            return closed;
+        }
         if (known != null && partition.partition() < known.dataset().getSpec().getPartitions()) {
             long cut = States.reached(known.dataset(), partition.partition());
             if (Generations.position(known.dataset(), partition.partition(), end) < cut
@@ -122,7 +127,7 @@ final class LostOffsets {
     }
 
     private static boolean missesALoss(Record record, int losses) {
-        return AcceptedLosses.heartbeat(record)
+        return NotedHeartbeats.heartbeat(record)
                 .filter(mark -> mark.hasLossesAccepted() && mark.getLossesAccepted() < losses && !mark.getAcceptsLoss())
                 .isPresent();
     }

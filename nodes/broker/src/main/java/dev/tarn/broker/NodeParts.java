@@ -26,7 +26,7 @@ record NodeParts(
         WriteRates rates,
         Notes notes,
         Confirmations confirmations,
-        AcceptedLosses acceptedLosses,
+        NotedHeartbeats notedHeartbeats,
         LostOffsets lostOffsets,
         TimedAppends timedAppends,
         LossFence fence,

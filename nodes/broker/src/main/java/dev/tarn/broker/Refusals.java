@@ -130,7 +130,7 @@ final class Refusals implements BrokerRules {
 
     @Override
     public void willAppend(TopicPartition partition, Records records) {
-        node.acceptedLosses().note(partition, records);
+        node.notedHeartbeats().note(partition, records);
     }
 
     @Override

@@ -35,7 +35,7 @@ final class UserAppends {
                 return dataset.flatMap(known -> States.push(known, topic.pushId()))
                         .flatMap(UserAppends::objection);
             }
-            if (LossFence.endsAHold(records) || AcceptedLosses.acceptedBy(records) > 0) {
+            if (LossFence.endsAHold(records) || NotedHeartbeats.acceptedBy(records) > 0) {
                 return Optional.of("Only a controller may accept a loss");
             }
             if (Streams.stream(records.records()).anyMatch(UserAppends::erases)) {
@@ -90,7 +90,7 @@ final class UserAppends {
 
     private static boolean claimsAStep(MemoryRecords records) {
         for (Record record : records.records()) {
-            if (AcceptedLosses.heartbeat(record)
+            if (NotedHeartbeats.heartbeat(record)
                     .filter(mark -> mark.getSkippedMs() != 0 || mark.getSteady())
                     .isPresent()) {
                 return true;

@@ -233,7 +233,7 @@ class GuardTest {
         KafkaLayout layout = new KafkaLayout(cluster);
         KafkaFiles files = new KafkaFiles(cluster, self);
         Disk disk = Disk.open(cluster.id(), self, files);
-        AcceptedLosses losses = new AcceptedLosses(layout, disk);
+        NotedHeartbeats losses = new NotedHeartbeats(layout, disk);
         Roster roster = new Roster(cluster, self, Optional::empty);
         NodeTroubles health = new NodeTroubles(self.name(), pastTheGracePeriod());
         Transport peers = Reflection.newProxy(

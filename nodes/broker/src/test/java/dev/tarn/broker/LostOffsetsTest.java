@@ -3,6 +3,8 @@ package dev.tarn.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.Resends;
+import dev.tarn.proto.Mark;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -52,7 +54,7 @@ class LostOffsetsTest {
     private long nowMs = 100;
     private long provenMs = 100;
     private Disk disk;
-    private AcceptedLosses noted;
+    private NotedHeartbeats noted;
     private LostOffsets lost;
 
     @BeforeEach
@@ -61,7 +63,7 @@ class LostOffsetsTest {
         NodeConfig node = cluster.nodes().getFirst();
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, new KafkaFiles(cluster, node));
-        noted = new AcceptedLosses(layout, disk);
+        noted = new NotedHeartbeats(layout, disk);
         lost = new LostOffsets(layout, () -> state, noted, () -> nowMs, (_, afterMs) -> provenMs > afterMs);
     }
 
@@ -121,7 +123,7 @@ class LostOffsetsTest {
 
         DiskReport peer = disk.report("log1", 0).build();
         start(empty);
-        noted.learn(peer.getAcceptedLossesMap());
+        noted.learn(peer);
         assertThat(objection(10, knowsNone)).as("on a new disk").isPresent();
     }
 
@@ -145,6 +147,30 @@ class LostOffsetsTest {
                 .putDatasets("d", dataset.clearUnshownSchemas().build())
                 .build();
         assertThat(objection(10, old)).isEmpty();
+    }
+
+    /** S1605. */
+    @Test
+    void aNodeThatHasMissedARestoreTakesNoPlainWrite(@TempDir Path own, @TempDir Path empty) throws IOException {
+        StreamRecord announcement = HEARTBEAT.toBuilder().setRestoreSteps(2).build();
+        StreamRecord message = WRITE.toBuilder().addMarks(Mark.getDefaultInstance()).build();
+        start(own);
+        assertThat(objection(10, announcement)).containsInstanceOf(RetriableException.class);
+
+        noted.note(stream, batch(announcement));
+        start(own);
+        assertThat(objection(10, WRITE)).as("after a restart").containsInstanceOf(RetriableException.class);
+        assertThat(objection(10, message, HEARTBEAT)).isEmpty();
+        DiskReport peer = disk.report("log1", 0).build();
+        start(empty);
+        noted.learn(peer);
+        assertThat(objection(10, WRITE)).as("on a new disk").isPresent();
+
+        Dataset.Builder dataset = state.getDatasetsOrThrow("d").toBuilder().setRestoreSteps(4);
+        state = state.toBuilder().putDatasets("d", dataset.setResends(Resends.getDefaultInstance()).build()).build();
+        assertThat(objection(10, message, WRITE)).as("while the feeds catch up").isPresent();
+        state = state.toBuilder().putDatasets("d", dataset.clearResends().build()).build();
+        assertThat(objection(10, WRITE, announcement)).isEmpty();
     }
 
     private Optional<ApiException> objection(long end, StreamRecord... records) {

@@ -78,7 +78,7 @@ final class StampedStream implements AutoCloseable {
     }
 
     private static long skippedMs(Record record) {
-        return AcceptedLosses.heartbeat(record).map(StreamRecord::getSkippedMs).orElse(0L);
+        return NotedHeartbeats.heartbeat(record).map(StreamRecord::getSkippedMs).orElse(0L);
     }
 
     private List<Record> from(long offset) {

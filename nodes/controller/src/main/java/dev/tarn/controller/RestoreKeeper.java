@@ -2,6 +2,11 @@ package dev.tarn.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Log;
+import dev.tarn.proto.EndResends;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.RunningRestore;
@@ -10,7 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Finishes or undoes restores, by the steps of {@link RestoreRules}. A second controller that takes the same step does no harm. */
+/** Finishes or undoes restores, by the steps of {@link RestoreRules} and {@link ResendRules}. A second controller that takes the same step does no harm. */
 final class RestoreKeeper {
     private final Term term;
     private final ControlLog log;
@@ -18,6 +23,8 @@ final class RestoreKeeper {
     private Map<Step, Long> awaitedSinceMs = Map.of();
 
     private record Step(long dataset, long restore, RunningRestore.Stage stage) {}
+
+    private record Opening(long dataset, long restore) {}
 
     RestoreKeeper(Term term, ControlLog log, StreamMarker marker) {
         this.term = term;
@@ -29,6 +36,9 @@ final class RestoreKeeper {
         ClusterState state = log.state();
         Map<Step, Long> awaited = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
+            if (ResendRules.isDue(dataset)) {
+                term.once(new Opening(dataset.getId(), dataset.getResends().getRestoreId()), () -> open(dataset));
+            }
             if (!dataset.hasRestore()) {
                 continue;
             }
@@ -45,6 +55,16 @@ final class RestoreKeeper {
             }
         }
         awaitedSinceMs = awaited;
+    }
+
+    private CompletableFuture<Long> open(Dataset dataset) {
+        return StreamMarks.all(StreamMarks.append(marker.log(), dataset, dataset.getSpec().getPartitions()))
+                .thenComposeAsync(
+                        marks -> term.command(Pushes.about(dataset)
+                                .setEndResends(EndResends.newBuilder()
+                                        .setRestoreId(dataset.getResends().getRestoreId())
+                                        .addAllCut(Lists.transform(marks, Log.Saved::offset)))),
+                        marker.loop());
     }
 
     private CompletableFuture<Long> take(Dataset dataset, Step step) {

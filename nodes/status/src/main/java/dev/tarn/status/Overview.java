@@ -204,7 +204,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                 .max()
                 .orElse(0);
         ObjectNode row = DatasetRows.summary(dataset, streamedKeys);
-        WriteRefusals.of(state, dataset.getSpec().getName())
+        WriteRefusals.ofPlainWrites(state, dataset.getSpec().getName())
                 .ifPresent(refusal -> row.put("writes_refused", refusal.getMessage()));
         cluster.regions().stream()
                 .filter(region ->

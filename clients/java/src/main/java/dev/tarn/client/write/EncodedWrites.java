@@ -50,6 +50,7 @@ final class EncodedWrites {
 
     private final boolean hasIds;
     private int format = 1;
+    private boolean ofFeeds = true;
     private @Nullable Long earliestEventMs;
 
     EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
@@ -97,6 +98,7 @@ final class EncodedWrites {
             partitions[index] = single.partitions[0];
             plainBytes[index] = single.plainBytes[0];
             anyId |= single.hasIds;
+            ofFeeds &= single.ofFeeds;
             format = Math.max(format, single.format);
         }
         hasIds = anyId;
@@ -118,7 +120,7 @@ final class EncodedWrites {
 
     private void note(int index, StreamRecord record) {
         keys[index] = record.getKey();
-
+        ofFeeds &= record.getMarksCount() > 0;
         format = Math.max(format, record.getFormat());
         if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) {
             earliestEventMs = record.getEventMs();
@@ -159,6 +161,11 @@ final class EncodedWrites {
             bytes += bytes(index);
         }
         return bytes;
+    }
+
+    /** Whether all have marks. */
+    boolean areOfFeeds() {
+        return ofFeeds;
     }
 
     /** Whether any has an id. */

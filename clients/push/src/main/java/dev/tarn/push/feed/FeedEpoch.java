@@ -2,6 +2,7 @@ package dev.tarn.push.feed;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -25,6 +26,7 @@ import java.util.function.Function;
  */
 public record FeedEpoch(int index, Feed feed, long generation) {
     private static final Duration RESTORE_PATIENCE = Duration.ofSeconds(90);
+    private static final Duration OPENING_PATIENCE = Duration.ofSeconds(30);
 
     /** A feed as it is to be, and its index. */
     public record Placed(int index, Feed.Builder feed) {}
@@ -52,6 +54,30 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                     return new Placed(index, now);
                 })
                 .feed();
+    }
+
+    /** Says that the feed has sent again all that a restore took back, unless its epoch or generation has ended. Blocks. */
+    public void reportCaughtUp(Admin admin, Dataset known) {
+        for (Dataset now = current(admin, known); ResendRules.awaits(now, index) && holdsIn(now); ) {
+            Feed same = now.getFeeds(index);
+            try {
+                submit(admin, now, PutFeed.newBuilder().setIndex(index).setBefore(same).setAfter(same).setCaughtUp(true));
+            } catch (TarnException e) {
+                if (e.code() != ErrorCode.CONFLICT) {
+                    throw e;
+                }
+            }
+            now = current(admin, known);
+        }
+        outwaitOpening(admin, known);
+    }
+
+    /** After the last feed has caught up, a controller needs a moment to open the dataset. Blocks. */
+    public static void outwaitOpening(Admin admin, Dataset known) {
+        await(admin.awaitState(
+                        state -> States.dataset(state, known.getId()).filter(ResendRules::isDue).isEmpty(),
+                        OPENING_PATIENCE)
+                .exceptionally(stillClosed -> admin.state()));
     }
 
     /** Stores a feed. The function runs again if another change came first. Blocks. */
@@ -115,13 +141,14 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Throws CONFLICT unless the feed at that index is still as the given dataset has it. Blocks. */
     public static void replace(Admin admin, Dataset dataset, int index, Feed after) {
+        submit(admin, dataset, PutFeed.newBuilder().setIndex(index).setBefore(FeedRules.at(dataset, index)).setAfter(after));
+    }
+
+    private static void submit(Admin admin, Dataset dataset, PutFeed.Builder put) {
         await(admin.submit(Command.newBuilder()
                 .setDataset(dataset.getSpec().getName())
                 .setDatasetId(dataset.getId())
-                .setPutFeed(PutFeed.newBuilder()
-                        .setIndex(index)
-                        .setBefore(FeedRules.at(dataset, index))
-                        .setAfter(after))
+                .setPutFeed(put)
                 .build()));
     }
 

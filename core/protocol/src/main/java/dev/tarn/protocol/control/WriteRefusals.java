@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.RegionProgress;
@@ -33,6 +34,12 @@ public final class WriteRefusals {
                                 "a loss of its log is being accepted. Try again in a moment")
                         : byServers(state, name, dataset.getId());
         };
+    }
+
+    /** Why it takes no writes but its feeds' messages. */
+    public static Optional<TarnException> ofPlainWrites(ClusterState state, String name) {
+        return of(state, name)
+                .or(() -> ResendRules.refusalOfWrites(state.getDatasetsOrDefault(name, Dataset.getDefaultInstance())));
     }
 
     /** One region that is out of room falls behind alone. Writes stop once most would. */

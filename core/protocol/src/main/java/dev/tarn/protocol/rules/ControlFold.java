@@ -235,6 +235,7 @@ public final class ControlFold {
             }
             case ABORT_RESTORE -> RestoreRules.abort(state, dataset, offset, command.getAbortRestore());
             case ADVANCE_RESTORE -> RestoreRules.advance(state, dataset, offset, command.getAdvanceRestore());
+            case END_RESENDS -> ResendRules.end(dataset, command.getEndResends());
             case PUT_FEED -> FeedRules.put(state, dataset, command);
             case NOTE_MARKS -> FeedRules.note(dataset, command.getNoteMarks());
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());

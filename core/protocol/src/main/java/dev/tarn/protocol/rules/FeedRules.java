@@ -172,11 +172,13 @@ public final class FeedRules {
         }
         Feed now = at(dataset, index);
         if (now.equals(after)) {
+            ResendRules.follow(dataset, index, put.getCaughtUp());
             return;
         }
         if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
         }
+        ResendRules.requireOpenFor(dataset, index, now, after);
         if (States.inFormat(state, 5) && (now.getPaused() || after.getPaused())) {
             dataset.setRestoreSteps(dataset.getRestoreSteps() + 1);
         }
@@ -185,6 +187,7 @@ public final class FeedRules {
         } else {
             dataset.setFeeds(index, after);
         }
+        ResendRules.follow(dataset, index, put.getCaughtUp());
     }
 
     /** Nothing keeps this claim of release 0.5.0 true any more. Without it, that release's feeds stop at a tombstone. */

@@ -118,6 +118,9 @@ public final class PushRules {
                     .setWithoutDictionary(dataset.hasLedger())
                     .addAllCovers(Patches.coveredBy(dataset, before, cut, asOfMs));
         } else {
+            if (begin.getRestoreId() == 0) {
+                ResendRules.requireAfterResends(dataset, cut);
+            }
             if (States.inFormat(state, 4) && !cut.equals(begin.getCutList())) {
                 checkRaise(begin, before);
             }

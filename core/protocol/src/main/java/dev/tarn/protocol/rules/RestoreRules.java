@@ -1,5 +1,6 @@
 package dev.tarn.protocol.rules;
 
+import dev.tarn.proto.Resends;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.ClusterState;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * The rules for a restore, of which a dataset has at most one. Each member of a group has its own record, under one id. See
- * journal/restores.md.
+ * journal/restores.md, and {@link ResendRules} for the time until the feeds have caught up.
  *
  * <pre>
  * (none)   to HOLDING   The command begins. Each feed is paused, in a new epoch that goes on where its last one ends.
@@ -105,6 +106,9 @@ public final class RestoreRules {
                         + " first give them up with `tarn feeds " + name + " --forget FEED`");
             }
         }
+        if (restore.getRewinds()) {
+            ResendRules.atHold(dataset, begin.getId(), begin.getSeparateKeys()).ifPresent(restore::setResends);
+        }
         // Each restore has two spare epochs: one for its marks, and the next to empty those.
         dataset.setRestoreSteps(dataset.getRestoreSteps() + 2)
                 .setRestore(restore.setSpareEpoch(dataset.getRestoreSteps()));
@@ -141,6 +145,8 @@ public final class RestoreRules {
             throw Rejections.invalid("The restore's push doesn't fit the dataset's feeds");
         }
         push.addAllKeptLosses(begin.getRestoredOriginsList());
+        Optional<Resends> resends = ResendRules.atLoad(dataset, feeds);
+        resends.ifPresent(dataset.getRestoreBuilder().clearResends()::setResends);
         dataset.getRestoreBuilder()
                 .setStage(Stage.LOADING)
                 .setPushId(begin.getPushId())
@@ -215,10 +221,14 @@ public final class RestoreRules {
         RunningRestore.Builder restore = dataset.getRestoreBuilder().setStage(Stage.SERVED);
         if (restore.getRewinds()) {
             dataset.clearFeeds().addAllFeeds(restore.getFeedsList()).setRestoreSteps(dataset.getRestoreSteps() + 1);
+            dataset.clearResends();
+            if (restore.hasResends()) {
+                dataset.setResends(restore.getResends());
+            }
             List<Integer> rewound = named(dataset);
             rewound.forEach(
                     index -> dataset.getFeedsBuilder(index).setPaused(true).setRestoredPush(push.getId()));
-            restore.clearFeeds()
+            restore.clearFeeds().clearResends()
                     .clearHeldFeeds()
                     .addAllHeldFeeds(rewound)
                     .setRetiresBelow(rewound.isEmpty() ? 0 : push.getVersion());
@@ -255,7 +265,7 @@ public final class RestoreRules {
 
     private static void undo(ClusterState.Builder state, Dataset.Builder dataset, long offset, String reason) {
         abortPushes(state, dataset, offset, reason);
-        dataset.getRestoreBuilder().setStage(Stage.RESUMING).clearFeeds();
+        dataset.getRestoreBuilder().setStage(Stage.RESUMING).clearFeeds().clearResends();
     }
 
     private static void abortPushes(ClusterState.Builder state, Dataset.Builder dataset, long offset, String reason) {

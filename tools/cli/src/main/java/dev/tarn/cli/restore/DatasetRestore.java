@@ -3,6 +3,7 @@ package dev.tarn.cli.restore;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.cli.push.FilePush;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
@@ -67,7 +68,7 @@ final class DatasetRestore {
     }
 
     /** Restores one dataset, or all members of a group. It undoes a restore that fails. */
-    static Result run(TarnClient client, List<DatasetRestore> all, boolean confirmed, Consumer<String> notes)
+    static Result run(TarnClient client, List<DatasetRestore> all, boolean confirmed, boolean separateKeys, Consumer<String> notes)
             throws IOException {
         all.forEach(one -> RestoreRules.requireConfirmed(one.dataset, confirmed));
         List<RestoreJob.Part> parts = all.stream().map(DatasetRestore::carryIds).toList();
@@ -76,7 +77,7 @@ final class DatasetRestore {
         Runtime.getRuntime().addShutdownHook(onSignal);
         List<PushJob> jobs = List.of();
         try {
-            await(restore.hold(confirmed));
+            await(restore.hold(confirmed, separateKeys));
             jobs = await(StreamMarks.all(parts.stream().map(restore::begin).toList()));
             jobs.forEach(job -> notes.accept(announcement(job.dataset())));
             long keys = 0;
@@ -113,10 +114,7 @@ final class DatasetRestore {
     private static String announcement(Dataset begun) {
         return "The restore of " + begun.getSpec().getName()
                 + " has taken its cut: writes and patches from now on are kept."
-                + (begun.getRestore().getRewinds()
-                        ? " But the feeds will send their messages since the backup again, and those land on top. Write or"
-                                + " patch a key that a feed also writes only once that feed has caught up."
-                        : "");
+                + (ResendRules.isClosed(begun) ? " But " + ResendRules.explain(begun) + "." : "");
     }
 
     /** Returns the number of keys. */

@@ -60,6 +60,11 @@ public final class RestoreCommand extends Subcommand {
             description = "Let the feeds go on where they are, without the messages since the backup.")
     boolean leaveFeeds;
 
+    @Option(
+            names = "--separate-keys",
+            description = "No other writer has the feeds' keys, so other writes needn't wait until the feeds have caught up.")
+    boolean separateKeys;
+
     @Override
     protected void run() throws IOException {
         if (partitions != null && partitions < 1) {
@@ -77,7 +82,7 @@ public final class RestoreCommand extends Subcommand {
             List<DatasetRestore> restores = members.isEmpty()
                     ? List.of(prepareAlone(client, name, paths, opened))
                     : prepareGroup(client, members, paths, opened);
-            report(name, DatasetRestore.run(client, restores, confirm, this::note));
+            report(name, DatasetRestore.run(client, restores, confirm, separateKeys, this::note));
         }
     }
 

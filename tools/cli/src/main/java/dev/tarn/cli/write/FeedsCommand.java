@@ -2,6 +2,7 @@ package dev.tarn.cli.write;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.protocol.rules.ResendRules;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
@@ -45,6 +46,13 @@ public final class FeedsCommand extends Subcommand {
     @Nullable
     Path consumerConfig;
 
+    @Option(
+            names = "--caught-up",
+            paramLabel = "FEED",
+            description = "After a restore: the feed will send no old message again, so the dataset needn't wait for it.")
+    @Nullable
+    String caughtUp;
+
     @Override
     protected void run() throws IOException {
         if (brokers == null && consumerConfig != null) {
@@ -55,8 +63,13 @@ public final class FeedsCommand extends Subcommand {
             if (forget != null) {
                 forget(client, forget);
             }
+            if (caughtUp != null) {
+                Dataset known = await(client.admin().describe(name));
+                requireFeed(known, caughtUp);
+                FeedEpoch.open(client.admin(), known, caughtUp, _ -> {}).reportCaughtUp(client.admin(), known);
+            }
             Listing feeds = new Listing(
-                    "feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "backlog", "behind_ms");
+                    "feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "awaited", "backlog", "behind_ms");
             Dataset dataset = await(client.admin().describe(name));
             for (Feed feed : dataset.getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
@@ -67,7 +80,8 @@ public final class FeedsCommand extends Subcommand {
                                     "run",
                                     feed.hasRun() ? Long.valueOf(feed.getRun().getNumber()) : null)
                             .put("unfinished", feed.getUnfinished())
-                            .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
+                            .put("marks_lost", feed.getTrust() == Feed.Trust.LOST)
+.put("behind", ResendRules.awaits(dataset, FeedRules.indexOf(dataset, feed.getName())));
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
                     if (kafka != null) {
                         FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
@@ -88,12 +102,17 @@ public final class FeedsCommand extends Subcommand {
 
     private void forget(TarnClient client, String feedName) {
         Dataset dataset = await(client.admin().describe(name));
-        if (FeedRules.indexOf(dataset, feedName) < 0) {
-            throw new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
-        }
+        requireFeed(dataset, feedName);
         var _ = FeedEpoch.open(client.admin(), dataset, feedName, feed -> {
             long epoch = feed.getEpoch();
             feed.clear().setEpoch(epoch);
         });
+        FeedEpoch.outwaitOpening(client.admin(), dataset);
+    }
+
+    private void requireFeed(Dataset dataset, String feedName) {
+        if (FeedRules.indexOf(dataset, feedName) < 0) {
+            throw new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
+        }
     }
 }

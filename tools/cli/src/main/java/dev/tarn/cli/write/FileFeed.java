@@ -110,6 +110,7 @@ final class FileFeed {
                 feed.clearUnfinished();
             }
         });
+        FeedEpoch.outwaitOpening(client.admin(), dataset);
     }
 
     /** Lets a backup or a loss show that a partition has all of the run. A missing mark only makes the run look unfinished there. */

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.tarn.log.Topic;
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.StreamRecord;
 import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.testing.TestCluster;
@@ -51,6 +53,7 @@ class SlowRestoreIT {
     Path dir;
 
     private String name = "";
+    private boolean separateKeys;
 
     @AfterEach
     void close() {
@@ -63,6 +66,7 @@ class SlowRestoreIT {
         feed(2);
         add("bad", "bad");
 
+        separateKeys = true;
         restore(true, () -> {
             add("a", "later");
             add("b", "later");
@@ -135,6 +139,7 @@ class SlowRestoreIT {
     void otherWritesCountThoughAFeedWritesToo() throws IOException {
         backUp("slow-beside", true);
 
+        separateKeys = true;
         restore(true, () -> feed(2), () -> {
             add("b", "later");
             assertThat(await(client.admin().describe(name)).getFeedsList()).allMatch(Feed::getPaused);
@@ -145,17 +150,55 @@ class SlowRestoreIT {
         assertThat(rows()).containsExactly("a=1", "b=1", "fed=3");
     }
 
+    /** S1605. */
     @Test
-    @KnownBug(value = "S1605", failsWith = "the patched key")
-    void aResentMessageDoesNotCountOverAPatchThatHasIt() throws IOException {
+    void nothingIsTakenThatAResentMessageWouldLandOn() throws IOException {
         backUp("slow-resent", true);
         feed(2);
+        feed(3);
+        Step refused = () -> {
+            assertThatThrownBy(() -> patch("fed")).hasMessageContaining("hourly (to run 3)");
+            assertThatThrownBy(() -> add("fed", "early")).hasMessageContaining("--caught-up hourly");
+        };
 
-        restore(true, () -> patch("fed"));
+        restore(true, refused);
         feed(2);
+        refused.run();
+        assertThatThrownBy(() -> cluster.tarn("write", name, file("id,n\nfed,9\n"), "--feed=fix", "--run=1"))
+                .hasMessageContaining("--caught-up hourly");
+        String early = await(Cut.take(client, name, Duration.ZERO)).text();
+        feed(3);
 
-        assertThat(notes).anyMatch(note -> note.contains("only once that feed has caught up"));
-        assertThat(rows()).as("the patched key").contains("fed=2");
+        assertThat(notes).anyMatch(note -> note.contains("takes no other writes, patches or pushes"));
+        assertThatThrownBy(() -> cluster.tarn("push", name, file("id,n\nfed,3\n"), "--as-of", early))
+                .hasMessageContaining("before the feeds of slow-resent had caught up");
+        assertThat(rows()).contains("fed=3");
+        patch("fed");
+        add("fed", "late");
+        assertThat(rows()).as("the patched key").contains("fed=3");
+    }
+
+    @Test
+    void theLogRefusesAWriterThatHasNotHeardUntilTheFeedIsGivenUp() throws IOException {
+        backUp("slow-unheard", true);
+        feed(2);
+        restore(true, () -> {});
+        byte[] delete = StreamRecord.newBuilder()
+                .setFormat(1)
+                .setKey(ByteString.copyFromUtf8("none"))
+                .setDelete(true)
+                .build()
+                .toByteArray();
+
+        var appended = client.log().append(Topic.stream(await(client.admin().describe(name))), 0, delete);
+        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isTrue();
+        assertThat(appended).isNotDone();
+
+        cluster.tarn("feeds", name, "--caught-up", "hourly");
+        await(appended);
+        await(client.admin().describe(name));
+        add("fed", "later");
+        assertThat(rows()).contains("fed=2");
     }
 
     /** S1501. */
@@ -271,7 +314,7 @@ class SlowRestoreIT {
             DatasetRestore restore =
                     new DatasetRestore(client, await(client.admin().describe(name)), files, false);
             beforeCut.run();
-            DatasetRestore.run(client, List.of(restore), confirmed, note -> {
+            DatasetRestore.run(client, List.of(restore), confirmed, separateKeys, note -> {
                 notes.add(note);
                 if (note.contains("writes and patches from now on are kept")) {
                     assertDoesNotThrow(afterCut::run);

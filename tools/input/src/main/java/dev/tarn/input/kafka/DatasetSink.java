@@ -2,6 +2,7 @@ package dev.tarn.input.kafka;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.protocol.rules.ResendRules;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
@@ -298,6 +299,18 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     /** It does nothing once the feed has gone on without this process, which then starts over. */
     private Feed change(Consumer<Feed.Builder> change) {
         return Resender.patiently(() -> epoch.change(client.admin(), dataset, change));
+    }
+
+    /** Whether the dataset waits until this feed has sent again what a restore took back. */
+    boolean isAwaited() {
+        return ResendRules.awaits(dataset(), epoch.index());
+    }
+
+    void reportCaughtUp() {
+        Resender.patiently(() -> {
+            epoch.reportCaughtUp(client.admin(), dataset);
+            return true;
+        });
     }
 
     /** Call it before the group takes a round. */

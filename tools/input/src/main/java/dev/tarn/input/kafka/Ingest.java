@@ -174,6 +174,8 @@ public final class Ingest {
     private boolean feed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, BooleanSupplier stop) {
         long endsMs = sink.nowMs();
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
+        // These are read in the feed's epoch, so all that it had sent before a restore lies below them.
+        Map<TopicPartition, Long> firstEnds = ends;
         sink.noteCompaction(ends);
         FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends, sink.incidents());
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
@@ -195,6 +197,9 @@ public final class Ingest {
                     feed.step(ends, endsMs);
                     if (meters != null) {
                         meters.show(sink.counts(writes + feed.writes()));
+                    }
+                    if (sink.isAwaited() && feed.hasSaved(firstEnds)) {
+                        sink.reportCaughtUp();
                     }
                     if (options.once && feed.hasSaved(ends)) {
                         sink.requireCurrent();

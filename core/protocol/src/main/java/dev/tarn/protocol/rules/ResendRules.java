@@ -1,0 +1,194 @@
+package dev.tarn.protocol.rules;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.EndResends;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.Resends;
+import dev.tarn.proto.StreamRecordOrBuilder;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FileRuns;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A restore makes feeds send messages again, and those belong before all that came after its cut. So until the feeds have caught up, the
+ * dataset takes nothing but their messages. See journal/resends.md.
+ *
+ * <ol>
+ *   <li>A restore's hold awaits each feed that has sent anything, and its push lets go of the feeds of files whose runs the backup has.
+ *   <li>A feed of files has caught up when it has finished its highest run from before the restore, or a later run. Any other feed says so.
+ *   <li>A controller then takes a cut, and opens the dataset. No later push or patch may have an earlier cut.
+ * </ol>
+ */
+public final class ResendRules {
+    private ResendRules() {}
+
+    public static boolean awaits(DatasetOrBuilder dataset, int feed) {
+        return find(dataset.getResends(), feed).isPresent();
+    }
+
+    /** Whether the dataset takes no push or patch. */
+    public static boolean isClosed(DatasetOrBuilder dataset) {
+        return dataset.hasResends() || dataset.getRestore().hasResends();
+    }
+
+    /** Whether the dataset takes no record for which {@link #isPlainWrite} holds. */
+    public static boolean refusesWrites(DatasetOrBuilder dataset) {
+        return (dataset.hasResends() && !dataset.getResends().getSeparateKeys())
+                || (dataset.getRestore().hasResends()
+                        && !dataset.getRestore().getResends().getSeparateKeys());
+    }
+
+    /** Whether the record changes a row, and is no feed's message. */
+    public static boolean isPlainWrite(StreamRecordOrBuilder record) {
+        return !record.hasHeartbeat() && !record.hasErased() && record.getMarksCount() == 0;
+    }
+
+    public static Optional<TarnException> refusalOfWrites(DatasetOrBuilder dataset) {
+        return refusesWrites(dataset)
+                ? Optional.of(TarnException.remote(ErrorCode.UNAVAILABLE, explain(dataset)))
+                : Optional.empty();
+    }
+
+    /** Says what a closed dataset refuses, and how to go on. */
+    public static String explain(DatasetOrBuilder dataset) {
+        String name = dataset.getSpec().getName();
+        boolean isRestoring = dataset.getRestore().hasResends();
+        Resends resends = isRestoring ? dataset.getRestore().getResends() : dataset.getResends();
+        String refused = name + " takes no " + (refusesWrites(dataset) ? "other writes, " : "") + "patches or pushes";
+        if (resends.getFeedsCount() == 0) {
+            return refused + " for a moment, as its feeds have just caught up after a restore";
+        }
+        String feeds = resends.getFeedsList().stream()
+                .map(awaited -> nameOf(dataset, awaited) + (awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : ""))
+                .collect(joining(", "));
+        return refused + " until these feeds have caught up after a restore, since their old messages would land on top: "
+                + feeds + ". Run them. For a feed that will send no old message, run `tarn feeds " + name
+                + " --caught-up " + nameOf(dataset, resends.getFeeds(0)) + "`";
+    }
+
+    private static String nameOf(DatasetOrBuilder dataset, Resends.Awaited awaited) {
+        List<Feed> planned = dataset.getRestore().getFeedsList();
+        return (awaited.getFeed() < planned.size()
+                        ? planned.get(awaited.getFeed())
+                        : FeedRules.at(dataset, awaited.getFeed()))
+                .getName();
+    }
+
+    /** Whether a controller should open the dataset now. */
+    public static boolean isDue(DatasetOrBuilder dataset) {
+        return dataset.hasResends()
+                && dataset.getResends().getFeedsCount() == 0
+                && !RestoreRules.holdsFeeds(dataset)
+                && !dataset.getLossUnmarked();
+    }
+
+    /** What a restore awaits before it knows its backup's feeds. A feed may still be behind from an earlier restore. */
+    static Optional<Resends> atHold(DatasetOrBuilder dataset, long restoreId, boolean separateKeys) {
+        Resends.Builder resends = Resends.newBuilder().setRestoreId(restoreId).setSeparateKeys(separateKeys);
+        for (int index = 0; index < dataset.getFeedsCount() && dataset.getStreamed(); index++) {
+            Feed feed = dataset.getFeeds(index);
+            Optional<Resends.Awaited> earlier = find(dataset.getResends(), index);
+            if (feed.hasRun()) {
+                long run = earlier.map(Resends.Awaited::getRun).orElse(0L);
+                resends.addFeedsBuilder().setFeed(index).setRun(Math.max(run, feed.getRun().getNumber()));
+            } else if (earlier.isPresent()) {
+                resends.addFeeds(earlier.get());
+            } else if (feed.getRounds() > 0
+                    || feed.getReplayFromCount() > 0
+                    || (feed.getInputsCount() > 0 && !FeedRules.isUnnamed(feed))) {
+                resends.addFeedsBuilder().setFeed(index);
+            }
+        }
+        return unlessEmpty(resends);
+    }
+
+    /** What it awaits once it knows them. */
+    static Optional<Resends> atLoad(DatasetOrBuilder held, List<Feed> planned) {
+        Resends atHold = held.getRestore().getResends();
+        Resends.Builder resends = atHold.toBuilder().clearFeeds();
+        for (int index = 0; index < planned.size(); index++) {
+            Feed feed = planned.get(index);
+            Optional<Resends.Awaited> awaited = find(atHold, index);
+            if (awaited.isPresent()) {
+                awaited.filter(own -> !hasFinished(feed, own) && !hasOldInputs(feed, held, own))
+                        .ifPresent(resends::addFeeds);
+            } else if (!feed.getSource().isEmpty()
+                    && atHold.getFeedsList().stream()
+                            .anyMatch(other -> feed.getSource()
+                                    .equals(held.getFeeds(other.getFeed()).getSource()))) {
+                // The backup has the topic under another consumer group, whose marks the awaited group takes over.
+                resends.addFeedsBuilder().setFeed(index);
+            }
+        }
+        return unlessEmpty(resends);
+    }
+
+    /** Whether the backup has all that a feed of files had before release 0.6.0 numbered the runs. */
+    private static boolean hasOldInputs(Feed planned, DatasetOrBuilder held, Resends.Awaited awaited) {
+        return !awaited.hasRun()
+                && !awaits(held, awaited.getFeed())
+                && planned.getInputsCount() > 0
+                && !planned.getUnfinished()
+                && planned.getInputsList().equals(held.getFeeds(awaited.getFeed()).getInputsList());
+    }
+
+    private static boolean hasFinished(Feed feed, Resends.Awaited awaited) {
+        return feed.hasRun() && !feed.getUnfinished() && feed.getRun().getNumber() >= awaited.getRun();
+    }
+
+    /** Throws if the change lets a feed that isn't awaited send a new input, which old messages could then undo. */
+    static void requireOpenFor(DatasetOrBuilder dataset, int index, Feed before, Feed after) {
+        boolean begins = FileRuns.isOfFiles(after)
+                ? after.getRun().getNumber() != before.getRun().getNumber() || after.hasRun() != before.hasRun()
+                : before.getRounds() == 0 && after.getRounds() > 0;
+        if (begins && !awaits(dataset, index) && dataset.getResends().getFeedsCount() > 0) {
+            refusalOfWrites(dataset).ifPresent(refusal -> {
+                throw refusal;
+            });
+        }
+    }
+
+    /** After a feed has been stored, or has said that it has caught up. */
+    static void follow(Dataset.Builder dataset, int index, boolean saysCaughtUp) {
+        Feed feed = FeedRules.at(dataset, index);
+        find(dataset.getResends(), index)
+                .filter(awaited -> saysCaughtUp || feed.getName().isEmpty() || hasFinished(feed, awaited))
+                .ifPresent(awaited -> dataset.getResendsBuilder()
+                        .removeFeeds(dataset.getResends().getFeedsList().indexOf(awaited)));
+    }
+
+    static void end(Dataset.Builder dataset, EndResends end) {
+        if (isDue(dataset) && dataset.getResends().getRestoreId() == end.getRestoreId()) {
+            dataset.clearResends().clearResentBelow().addAllResentBelow(end.getCutList());
+        }
+    }
+
+    /** For a push or a patch that is no restore's. */
+    static void requireAfterResends(DatasetOrBuilder dataset, List<Long> cut) {
+        if (isClosed(dataset)) {
+            throw Rejections.conflict(explain(dataset));
+        }
+        if (IntStream.range(0, dataset.getResentBelowCount()).anyMatch(i -> cut.get(i) < dataset.getResentBelow(i))) {
+            String name = dataset.getSpec().getName();
+            throw Rejections.conflict("The data is from before the feeds of " + name
+                    + " had caught up after a restore, so their old messages would count on top of it. Nothing was changed. Run `tarn cut "
+                    + name + "`, read the inputs again, and give that cut to --as-of");
+        }
+    }
+
+    private static Optional<Resends.Awaited> find(Resends resends, int feed) {
+        return resends.getFeedsList().stream()
+                .filter(awaited -> awaited.getFeed() == feed)
+                .findAny();
+    }
+
+    private static Optional<Resends> unlessEmpty(Resends.Builder resends) {
+        return Optional.of(resends.build()).filter(built -> built.getFeedsCount() > 0);
+    }
+}

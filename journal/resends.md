@@ -1,0 +1,46 @@
+# Resends: a dataset is closed until its feeds have caught up
+
+## The problem
+
+A restore takes the feeds back, so they send messages again that had counted before its cut. Those arrived after the writes, patches and pushes that the restore had promised to keep ([S1605](bugs/S1605-resent-messages-land-on-later-writes.md)).
+
+## The options
+
+A model followed each through the code. Only the last was built, and none was timed.
+
+| Option | Verdict |
+|---|---|
+| Keep the marks from the hold as an [origin](origins.md), and lay a resent message beneath the later writes | The best for users, since no writer would wait. But each delta needs two halves, since a resent put goes beneath a later addition. Checkpoints, backups and rewrites would blur the halves, so they must wait for the feeds, which needs all that the chosen option has. After a replay the positions can't be compared, so it needs a refusal as well |
+| Drop a resent message if its key was written since | It loses an addition whenever the later write was an addition too |
+| Stop the feed once another writer has come | By then the later writes are saved, and no way on keeps both |
+| Ask at the restore whether the keys are shared, and enforce nothing | A warning with an option's name |
+| **Take nothing else until the feeds have caught up** | Chosen. It is one rule for puts, deletes, additions, patches and pushes, and replicas need no change |
+
+## Who knows that a feed has caught up
+
+The first plan had a controller compare the marks with those of the hold. That is a guess after a replay or a move of the group, where rounds start over. So each sender says it, by a fact of its own.
+
+- `tarn ingest` has saved all messages below the ends that it read in the new epoch. That is at least what it had sent before.
+- A feed of files has finished the highest run from before the restore, which the control state shows. If the backup has that run, the feed is not awaited.
+- Spark has finished a batch. It never sends an earlier one again.
+- The user says `--caught-up`, or forgets the feed.
+
+A controller then takes a cut, and opens the dataset. A push that begins later but has an earlier cut is refused too, since the messages would count on top of it.
+
+## Why the log nodes refuse
+
+A client's control state may be old, and so may a log node's after a restart. So the restore's command appends a heartbeat with the dataset's `restore_steps` to each partition before the cut. A leader takes it only if it has heard of that step,
+and every copy notes it on its disk, as it does an accepted loss. A node whose state is behind its note refuses plain writes.
+
+## What it costs
+
+- Other writers of a dataset with feeds fail from the restore's start until the feeds have caught up, unless the user gives `--separate-keys`. Tarn believes that option.
+- A topic or a query that has ended is awaited though it has nothing to send, until the user says so.
+- A nightly push whose as-of time lies in that span is refused, and must read its inputs again.
+- After a restart, a log node refuses plain writes of a dataset that was ever closed until it has a control state, which controllers or servers give it.
+- If the control state ever lost a restore's step for good, the notes would keep the dataset closed until later restores had passed that step. No test has that.
+- The leader parses each record while the dataset is closed, and otherwise the first small record of each batch once more.
+
+## What it leaves
+
+A dataset that is made anew from a backup has had no later message, so there the feeds simply lag. Two feeds have no order between them, with or without a restore. A restore by release 0.5.0's command, in format 5, behaves as that release did.
