@@ -32,11 +32,16 @@ A controller then takes a cut, and opens the dataset. A push that begins later b
 A client's control state may be old, and so may a log node's after a restart. So the restore's command appends a heartbeat with the dataset's `restore_steps` to each partition before the cut. A leader takes it only if it has heard of that step,
 and every copy notes it on its disk, as it does an accepted loss. A node whose state is behind its note refuses plain writes.
 
+## After a loss
+
+An accepted loss takes feeds back too, and reopened the dataset at once ([S1606](bugs/S1606-resent-messages-after-a-loss.md)). It now awaits every feed, since nothing in the control state says which have lost messages.
+A feed of files has caught up when it has finished its highest run in the new generation. The acceptance's own heartbeats carry the step.
+
 ## What it costs
 
 - Other writers of a dataset with feeds fail from the restore's start until the feeds have caught up, unless the user gives `--separate-keys`. Tarn believes that option.
 - A topic or a query that has ended is awaited though it has nothing to send, until the user says so.
-- A nightly push whose as-of time lies in that span is refused, and must read its inputs again.
+- A nightly push whose as-of time lies before the opening is refused, and must read its inputs again.
 - After a restart, a log node refuses plain writes of a dataset that was ever closed until it has a control state, which controllers or servers give it.
 - If the control state ever lost a restore's step for good, the notes would keep the dataset closed until later restores had passed that step. No test has that.
 - The leader parses each record while the dataset is closed, and otherwise the first small record of each batch once more.

@@ -42,7 +42,10 @@ such names would refuse new servers, and letting them only check in would let th
 A rotation of the authority withdraws the old certificate.
 
 **Closed in 0.6.0.** Every node's certificate now states its role, by a last byte of the credential that earlier releases pass over. Format 6 waits until each node's check-in says that its own does. A node that has heard of
-format 6 treats an unmarked certificate as withdrawn, and notes that on its disk for its next start. Only a node with an empty folder accepts one, until it first reaches a controller.
+format 6 treats an unmarked certificate as withdrawn, and notes that on its disk for its next start.
+
+A node with an empty or old folder lacks that note, and at first accepted such a certificate until it reached a controller. Now a renewed node presumes the strict rule for its callers at each start, and only a controller that has read the log can lift that.
+Its own calls are spared, since it must reach a controller that may not be renewed yet. The price is that a cluster which restarts whole in the middle of a renewal waits for the renewal's end. `EnrolmentTest` failed before.
 
 | Option | Why not |
 |---|---|

@@ -10,7 +10,10 @@
 
 **Two rewrites (closed in 0.6.0).** If 0.4.0 rewrote the push once more from a copy that lacked the dictionary, the log no longer has that partition's dictionary. A replica can't see that by itself, since a plain base may hold a user's own zstd frames.
 So a manifest now says whether its push is compressed. Pushers fill that in, and for an old rewrite a controller looks into the log. A replica refuses a compressed partition without a dictionary, and format 6 waits until a new push has replaced it.
-The replica doesn't halt, since it must load that push. If a rewrite has no rows at all and a checkpoint lies over it, nothing shows its coding. It is then served, but holds the format back, and its reads may still be compressed bytes until the new push.
+The replica doesn't halt, since it must load that push.
+
+**No rows at all (closed in 0.6.0).** Then no partition shows the push's coding, and the checkpoint over it was still served. The controller now reads that checkpoint. If no value begins like a zstd frame, every coding reads it alike, so it is served and no longer holds the format back.
+Otherwise it is refused like the others. That also refuses a plain push of this history whose users streamed zstd frames of their own, which nothing can tell apart. `soIsAPushThatHasLostAllItsRowsAndDictionaries` read frames before the fix.
 
 Copying the dictionary from another partition would mend most cases, but checkpoints from copies with and without it can't be told apart. Refusing single values would keep more keys served, but clients cache one coding for a whole version.
 

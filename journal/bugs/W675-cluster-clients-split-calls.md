@@ -21,5 +21,12 @@ a cluster client's pooled connections send nothing that a plain client's don't.
 **Cost.** Cluster clients with other keys must add the tag, and firewalls must let the port through.
 
 **What remains.** If only some of a call's keys have the tag, that part is a sound command, and is carried out though the call fails. No server can see that it was a part.
+That is neither a loss nor a wrong answer, for three reasons.
+
+1. The untagged part is always refused, so the call fails. A read gives no values that could mix versions, and a write is never reported as saved.
+2. Each key that is written gets the value that the caller sent for it, in its connection's order. A batch of writes is not atomic in any interface, so a failed call may have saved a part.
+3. The refusal says that "this command" was not carried out, which holds. The manual tells the caller to take the call's outcome as unknown.
+
+Nothing could end it short of dropping cluster mode, since the tagged part is byte for byte a correct call and may be answered before the other arrives. The argument is a model's, and no second one has reviewed it.
 
 **Tests.** `RedisTest.thatPortTakesOnlyKeysWithTarnsTag`, and `RedisClientsIT.andADeleteOfRedisPysClusterClient`, which was an expected failure. `trials/bugs/glide_mget_of_tagged_keys.py` runs GLIDE through swaps.

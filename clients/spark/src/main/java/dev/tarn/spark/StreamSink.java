@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.protocol.control.States;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.ClusterState;
@@ -166,10 +167,11 @@ final class StreamSink implements Sink {
         reportCaughtUp(rows, feed);
     }
 
-    /** After a restore a query sends no batch again but its current one. */
+    /** After a restore or a loss a query sends no batch again but its current one. */
     private void reportCaughtUp(StreamRows rows, FeedEpoch feed) {
         patiently(target, client -> {
-            if (feed.feed().getRestored()) {
+            // The state at hand is as new as the batch's last check.
+            if (States.dataset(client.admin().state(), rows.dataset().getId()).filter(dev.tarn.proto.Dataset::hasResends).isPresent()) {
                 feed.reportCaughtUp(client.admin(), rows.dataset());
             }
             return true;

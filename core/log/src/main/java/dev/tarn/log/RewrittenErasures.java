@@ -51,6 +51,17 @@ public final class RewrittenErasures {
                 .thenApply(unused -> found.get());
     }
 
+    /** Whether a batch log's partition has a value below that offset which only the push's coding can explain. */
+    public static CompletableFuture<Boolean> hasFrames(Log log, Topic push, int partition, long end) {
+        AtomicBoolean found = new AtomicBoolean();
+        return Ledger.readRecords(log, push, partition, 0, end, records -> {
+                    records.forEach(record -> Block.parse(record.value())
+                            .forEach((key, value) -> found.compareAndSet(false, Coding.mayBeCompressed(value))));
+                    return CompletableFuture.completedFuture(!found.get());
+                })
+                .thenApply(unused -> found.get());
+    }
+
     private static List<KeyPrint> parse(byte[] value) {
         try {
             return KeyPrints.parseFrom(value).getPrintsList();

@@ -48,6 +48,7 @@ public final class StreamMarks {
         byte[] heartbeat = mark(dataset)
                 .setAcceptsLoss(true)
                 .setLossesAccepted(losses)
+                .setRestoreSteps(dataset.hasResends() ? dataset.getRestoreSteps() : 0)
                 .build()
                 .toByteArray();
         return append(log, dataset, dataset.getSpec().getPartitions(), heartbeat);

@@ -36,6 +36,9 @@ public final class Keyring {
     /** By their files alone, since Kafka's connections have a keyring of their own. */
     private static final Set<Path> REQUIRING_ROLES = ConcurrentHashMap.newKeySet();
 
+    /** The same for the nodes that have yet to hear whether their cluster requires them. */
+    private static final Set<Path> PRESUMING_ROLES = ConcurrentHashMap.newKeySet();
+
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
                     .setDaemon(true)
@@ -82,6 +85,13 @@ public final class Keyring {
         }
     }
 
+    /** While this holds, the same goes for this node's callers. Its own calls go on, since one of those may show that an upgrade is running. */
+    public void presumeStatedRoles(boolean presumed) {
+        if (presumed ? PRESUMING_ROLES.add(ownFile()) : PRESUMING_ROLES.remove(ownFile())) {
+            OPEN.values().forEach(Keyring::reload);
+        }
+    }
+
     /** Calls {@code close} once the peer no longer counts. If that refers to the engine, call {@link #forget} too. */
     public void watch(SSLEngine engine, Consumer<SSLEngine> close) {
         watched.put(engine, close);
@@ -112,8 +122,11 @@ public final class Keyring {
             lastProblem = e.toString();
         }
         // First, so that a peer with a newer certificate at hand reconnects rather than being refused.
+        boolean sparesCalls = PRESUMING_ROLES.contains(ownFile()) && !REQUIRING_ROLES.contains(ownFile());
         for (SSLEngine engine : watched.keySet()) {
-            closeUnlessAccepted(engine, latest);
+            if (!sparesCalls || !engine.getUseClientMode()) {
+                closeUnlessAccepted(engine, latest);
+            }
         }
         keys = latest;
         usersChangedMs = changedMs;
@@ -155,7 +168,7 @@ public final class Keyring {
             String own = SecurityFolder.readSecret(ownFile());
             String trusted = Files.readString(folder.trusted());
             String users = config.isNode() ? Files.readString(folder.access()) : "";
-            boolean requiresRoles = REQUIRING_ROLES.contains(ownFile());
+            boolean requiresRoles = REQUIRING_ROLES.contains(ownFile()) || PRESUMING_ROLES.contains(ownFile());
             String text = own + trusted + users + requiresRoles;
             if (earlier != null && text.equals(loadedText)) {
                 return earlier;

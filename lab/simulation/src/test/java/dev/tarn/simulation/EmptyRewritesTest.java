@@ -79,11 +79,7 @@ class EmptyRewritesTest {
             quiet.runFor(20_000);
 
             RawDataset bytes = quiet.client.tarn().raw(NAME);
-            List<Object> answers = keys.stream()
-                    .map(key -> quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)
-                            .<Object>handle((read, failure) -> failure == null ? read.value() : REFUSED)))
-                    .toList();
-            assertThat(answers)
+            assertThat(answers(quiet, keys))
                     .as("a value after two rewrites")
                     .allSatisfy(answer -> assertThat(answer).isIn(VALUE, REFUSED))
                     .contains(REFUSED);
@@ -99,6 +95,42 @@ class EmptyRewritesTest {
                     .containsOnly(VALUE);
             assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).isEmpty();
         });
+    }
+
+    /** W1367. Only the values of the checkpoint show whether such a push was compressed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsAPushThatHasLostAllItsRowsAndDictionaries(boolean compressed) {
+        Quiet.play(quiet -> {
+            create(quiet);
+            PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), NAME));
+            if (compressed) {
+                quiet.await(job.compress(new Sample()));
+            }
+            quiet.await(job.commit(List.of(quiet.await(job.newTask(1 << 20).finish())), PushJob.Option.UNCHECKED));
+            grow(quiet);
+            List<byte[]> keys = writeIntoACheckpoint(quiet);
+            endEmptyPartitionsAtZero(quiet, false);
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+            quiet.await(quiet.admin().grow(NAME, 8, Duration.ofMinutes(1)));
+            quiet.runFor(40_000);
+            endEmptyPartitionsAtZero(quiet, true);
+
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+
+            assertThat(answers(quiet, keys)).containsOnly(compressed ? REFUSED : VALUE);
+            assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).hasSize(compressed ? 1 : 0);
+        });
+    }
+
+    private static List<Object> answers(Quiet quiet, List<byte[]> keys) {
+        RawDataset bytes = quiet.client.tarn().raw(NAME);
+        return keys.stream()
+                .map(key -> quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)
+                        .<Object>handle((read, failure) -> failure == null ? read.value() : REFUSED)))
+                .toList();
     }
 
     @Test

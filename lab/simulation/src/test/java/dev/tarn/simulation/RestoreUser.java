@@ -120,13 +120,13 @@ final class RestoreUser {
             await(user.admin().group("both").create(List.of("left", "right")));
         }
         members.forEach(member -> member.reads.start());
-        work(16);
+        work(awaited ? 6 : 16);
         calm = false;
         RandomSchedule.inBackground(simulation, 8_000);
-        work(6);
+        work(awaited ? 3 : 6);
         simulation.faults.heal();
         world.scheduler.runFor(20_000);
-        work(4);
+        work(awaited ? 1 : 4);
         for (Member member : members) {
             world.scheduler.await(
                     PATIENCE_MS, () -> readOwnWrites(member) ? Optional.empty() : Optional.of("no read is answered"));

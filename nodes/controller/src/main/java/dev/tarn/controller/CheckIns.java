@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.CheckInResult;
 import dev.tarn.proto.ClusterState;
@@ -15,12 +16,14 @@ import java.util.Optional;
 final class CheckIns {
     private CheckIns() {}
 
-    static Reply answer(ClusterState state, CheckIn node) {
+    /** @param isCurrent if not, the format may have risen since that state, and only the newest is named */
+    static Reply answer(ClusterState state, boolean isCurrent, CheckIn node) {
+        int format = States.format(state);
         return Reply.newBuilder()
                 .setCheckInResult(CheckInResult.newBuilder()
                         .setRefusal(refusal(state, node).orElse(""))
                         .setMembers(state.getMembers())
-                        .setFormat(States.format(state)))
+                        .setFormat(isCurrent || format == ControlFold.FORMAT ? format : States.format(ControlFold.EMPTY)))
                 .build();
     }
 

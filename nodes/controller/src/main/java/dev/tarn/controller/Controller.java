@@ -279,7 +279,7 @@ public final class Controller implements CallHandler, AutoCloseable {
 
     private Reply take(CheckIn checkIn) {
         managing().ifPresent(region -> region.take(checkIn));
-        return CheckIns.answer(state(), checkIn);
+        return CheckIns.answer(state(), log.following(), checkIn);
     }
 
     private Reply take(ServerReport report) {

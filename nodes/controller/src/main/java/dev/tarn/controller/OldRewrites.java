@@ -2,6 +2,7 @@ package dev.tarn.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.protocol.rules.Rewrites;
 import com.google.common.collect.Iterables;
 import dev.tarn.log.RewrittenErasures;
 import dev.tarn.log.Topic;
@@ -22,7 +23,7 @@ record OldRewrites(Term term, Controller.Environment world) {
     void mend(Dataset dataset) {
         DoubtfulRewrites.of(dataset)
                 .filter(push -> !push.getManifest().hasCompressed())
-                .filter(push -> !push.getManifest().getCountsDictionary() || showsItsCoding(dataset, push))
+                .filter(push -> checkpointsToRead(dataset, push).stream().noneMatch(States::running))
                 .forEach(push -> term.once(new Job(push.getId()), () -> mend(dataset, push)));
     }
 
@@ -30,22 +31,38 @@ record OldRewrites(Term term, Controller.Environment world) {
      * A partition with rows has kept its dictionary. Without any rows, a checkpoint may be all that is still compressed, unless the push
      * began in format 5, which its {@code of_restore} shows.
      */
-    private static boolean showsItsCoding(Dataset dataset, Push rewrite) {
-        return rewrite.getManifest().getPartitionsList().stream().anyMatch(rows -> rows.getEndOffset() > 0)
-                || States.push(dataset, rewrite.getRewrites())
-                        .filter(Push::hasOfRestore)
-                        .isPresent()
-                || States.neededPushes(dataset).stream().noneMatch(push -> push.getOver() == rewrite.getRewrites());
+    private static List<Push> checkpointsToRead(Dataset dataset, Push rewrite) {
+        Manifest rows = rewrite.getManifest();
+        boolean showsItsCoding = rows.getPartitionsList().stream().anyMatch(partition -> partition.getEndOffset() > 0)
+                || (rows.getCountsDictionary()
+                        && States.push(dataset, rewrite.getRewrites()).filter(Push::hasOfRestore).isPresent());
+        return States.neededPushes(dataset).stream()
+                .filter(push -> !showsItsCoding && push.getOver() == rewrite.getRewrites())
+                .map(push -> Rewrites.storage(dataset, push))
+                .toList();
+    }
+
+    /** A plain push's checkpoint has a frame only if a user stored one. Nothing tells the two apart, so then the push isn't served. */
+    private CompletableFuture<Boolean> hasFrames(Dataset dataset, List<Push> checkpoints) {
+        CompletableFuture<Boolean> found = completedFuture(false);
+        for (Push checkpoint : checkpoints) {
+            Topic topic = Topic.batch(dataset.getId(), checkpoint.getId());
+            for (int index = 0; index < checkpoint.getManifest().getPartitionsCount(); index++) {
+                int partition = index;
+                long end = checkpoint.getManifest().getPartitions(partition).getEndOffset();
+                found = found.thenCompose(earlier ->
+                        earlier ? completedFuture(true) : RewrittenErasures.hasFrames(world.log(), topic, partition, end));
+            }
+        }
+        return found;
     }
 
     private CompletableFuture<Long> mend(Dataset dataset, Push rewrite) {
         Topic topic = Topic.batch(dataset.getId(), rewrite.getId());
         Manifest.Builder rows = rewrite.getManifest().toBuilder().setCountsDictionary(true);
-        if (showsItsCoding(dataset, rewrite)) {
-            rows.setCompressed(false);
-        }
-        return world.admin()
-                .endOffsets(topic, rows.getPartitionsCount())
+        return hasFrames(dataset, checkpointsToRead(dataset, rewrite))
+                .thenAccept(rows::setCompressed)
+                .thenCompose(_ -> world.admin().endOffsets(topic, rows.getPartitionsCount()))
                 .thenCompose(ends -> findDictionaries(topic, rows, ends))
                 .thenComposeAsync(
                         _ -> term.command(Pushes.about(dataset)

@@ -24,7 +24,7 @@ final class RestoreKeeper {
 
     private record Step(long dataset, long restore, RunningRestore.Stage stage) {}
 
-    private record Opening(long dataset, long restore) {}
+    private record Opening(long dataset, long resends) {}
 
     RestoreKeeper(Term term, ControlLog log, StreamMarker marker) {
         this.term = term;
@@ -37,7 +37,7 @@ final class RestoreKeeper {
         Map<Step, Long> awaited = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
             if (ResendRules.isDue(dataset)) {
-                term.once(new Opening(dataset.getId(), dataset.getResends().getRestoreId()), () -> open(dataset));
+                term.once(new Opening(dataset.getId(), dataset.getResends().getId()), () -> open(dataset));
             }
             if (!dataset.hasRestore()) {
                 continue;
@@ -62,7 +62,7 @@ final class RestoreKeeper {
                 .thenComposeAsync(
                         marks -> term.command(Pushes.about(dataset)
                                 .setEndResends(EndResends.newBuilder()
-                                        .setRestoreId(dataset.getResends().getRestoreId())
+                                        .setId(dataset.getResends().getId())
                                         .addAllCut(Lists.transform(marks, Log.Saved::offset)))),
                         marker.loop());
     }

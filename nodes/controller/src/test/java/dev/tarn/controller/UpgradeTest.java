@@ -131,7 +131,7 @@ class UpgradeTest {
                 .setMembers(cluster.state().getMembers())
                 .setServer(Servers.named(cluster.state(), "west-s3"))
                 .build();
-        return CheckIns.answer(cluster.state(), checkIn).getCheckInResult().getRefusal();
+        return CheckIns.answer(cluster.state(), true, checkIn).getCheckInResult().getRefusal();
     }
 
     @Test

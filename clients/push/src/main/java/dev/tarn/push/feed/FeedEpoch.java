@@ -56,7 +56,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                 .feed();
     }
 
-    /** Says that the feed has sent again all that a restore took back, unless its epoch or generation has ended. Blocks. */
+    /** Says that the feed has sent again all that a restore or a loss took back, unless its epoch or generation has ended. Blocks. */
     public void reportCaughtUp(Admin admin, Dataset known) {
         for (Dataset now = current(admin, known); ResendRules.awaits(now, index) && holdsIn(now); ) {
             Feed same = now.getFeeds(index);

@@ -131,6 +131,9 @@ public final class FeedRules {
         dataset.getFeedsBuilderList().stream()
                 .filter(feed -> States.inFormat(state, 5) && feed.getPaused() && !feed.hasMarksFrom())
                 .forEach(feed -> feed.setTrust(Feed.Trust.LOST));
+        if (States.inFormat(state, 6)) {
+            ResendRules.atLoss(dataset);
+        }
     }
 
     /** Before the loss's generation is added. Where no replica has handed its marks over, the surviving stream must have them. */

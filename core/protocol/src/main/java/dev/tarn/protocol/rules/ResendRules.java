@@ -16,12 +16,13 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A restore makes feeds send messages again, and those belong before all that came after its cut. So until the feeds have caught up, the
+ * A restore or an accepted loss makes feeds send messages again, and those belong before all later writes. So until the feeds have caught up, the
  * dataset takes nothing but their messages. See journal/resends.md.
  *
  * <ol>
  *   <li>A restore's hold awaits each feed that has sent anything, and its push lets go of the feeds of files whose runs the backup has.
- *   <li>A feed of files has caught up when it has finished its highest run from before the restore, or a later run. Any other feed says so.
+ *       A loss awaits them all.
+ *   <li>A feed of files has caught up when it has finished its highest run again, or a later run. Any other feed says so.
  *   <li>A controller then takes a cut, and opens the dataset. No later push or patch may have an earlier cut.
  * </ol>
  */
@@ -62,12 +63,12 @@ public final class ResendRules {
         Resends resends = isRestoring ? dataset.getRestore().getResends() : dataset.getResends();
         String refused = name + " takes no " + (refusesWrites(dataset) ? "other writes, " : "") + "patches or pushes";
         if (resends.getFeedsCount() == 0) {
-            return refused + " for a moment, as its feeds have just caught up after a restore";
+            return refused + " for a moment, as its feeds have just caught up";
         }
         String feeds = resends.getFeedsList().stream()
                 .map(awaited -> nameOf(dataset, awaited) + (awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : ""))
                 .collect(joining(", "));
-        return refused + " until these feeds have caught up after a restore, since their old messages would land on top: "
+        return refused + " until these feeds have caught up after a restore or a loss, since their old messages would land on top: "
                 + feeds + ". Run them. For a feed that will send no old message, run `tarn feeds " + name
                 + " --caught-up " + nameOf(dataset, resends.getFeeds(0)) + "`";
     }
@@ -89,8 +90,8 @@ public final class ResendRules {
     }
 
     /** What a restore awaits before it knows its backup's feeds. A feed may still be behind from an earlier restore. */
-    static Optional<Resends> atHold(DatasetOrBuilder dataset, long restoreId, boolean separateKeys) {
-        Resends.Builder resends = Resends.newBuilder().setRestoreId(restoreId).setSeparateKeys(separateKeys);
+    static Optional<Resends> atHold(DatasetOrBuilder dataset, long id, boolean separateKeys) {
+        Resends.Builder resends = Resends.newBuilder().setId(id).setSeparateKeys(separateKeys);
         for (int index = 0; index < dataset.getFeedsCount() && dataset.getStreamed(); index++) {
             Feed feed = dataset.getFeeds(index);
             Optional<Resends.Awaited> earlier = find(dataset.getResends(), index);
@@ -108,7 +109,13 @@ public final class ResendRules {
         return unlessEmpty(resends);
     }
 
-    /** What it awaits once it knows them. */
+    /** Nothing says which feeds have lost messages. The step lets the acceptance's heartbeats tell log nodes that their state is old. */
+    static void atLoss(Dataset.Builder dataset) {
+        long step = dataset.getRestoreSteps() + 1;
+        atHold(dataset, step, false).ifPresent(resends -> dataset.setResends(resends).setRestoreSteps(step));
+    }
+
+    /** What a restore awaits once it knows its backup's feeds. */
     static Optional<Resends> atLoad(DatasetOrBuilder held, List<Feed> planned) {
         Resends atHold = held.getRestore().getResends();
         Resends.Builder resends = atHold.toBuilder().clearFeeds();
@@ -158,13 +165,15 @@ public final class ResendRules {
     static void follow(Dataset.Builder dataset, int index, boolean saysCaughtUp) {
         Feed feed = FeedRules.at(dataset, index);
         find(dataset.getResends(), index)
-                .filter(awaited -> saysCaughtUp || feed.getName().isEmpty() || hasFinished(feed, awaited))
+                .filter(awaited -> saysCaughtUp
+                        || feed.getName().isEmpty()
+                        || (hasFinished(feed, awaited) && feed.getRun().getGeneration() == FeedRules.generation(dataset)))
                 .ifPresent(awaited -> dataset.getResendsBuilder()
                         .removeFeeds(dataset.getResends().getFeedsList().indexOf(awaited)));
     }
 
     static void end(Dataset.Builder dataset, EndResends end) {
-        if (isDue(dataset) && dataset.getResends().getRestoreId() == end.getRestoreId()) {
+        if (isDue(dataset) && dataset.getResends().getId() == end.getId()) {
             dataset.clearResends().clearResentBelow().addAllResentBelow(end.getCutList());
         }
     }
@@ -177,7 +186,7 @@ public final class ResendRules {
         if (IntStream.range(0, dataset.getResentBelowCount()).anyMatch(i -> cut.get(i) < dataset.getResentBelow(i))) {
             String name = dataset.getSpec().getName();
             throw Rejections.conflict("The data is from before the feeds of " + name
-                    + " had caught up after a restore, so their old messages would count on top of it. Nothing was changed. Run `tarn cut "
+                    + " had caught up after a restore or a loss, so their old messages would count on top of it. Nothing was changed. Run `tarn cut "
                     + name + "`, read the inputs again, and give that cut to --as-of");
         }
     }

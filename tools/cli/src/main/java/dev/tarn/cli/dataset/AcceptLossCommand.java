@@ -2,6 +2,7 @@ package dev.tarn.cli.dataset;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.protocol.rules.ResendRules;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
@@ -48,6 +49,10 @@ final class AcceptLossCommand extends AdminCommand {
         ObjectNode document = Output.object().put("accepted", name).put("recovered_erased_keys", recovered.getKeys());
         recovered.getWaitingForList().forEach(document.putArray("servers_not_asked")::add);
         print(document, "Halted replicas of " + name + " will be rebuilt from the log as it is now.");
+        Dataset accepted = await(admin.describe(name));
+        if (ResendRules.isClosed(accepted)) {
+            note(ResendRules.explain(accepted) + ".");
+        }
         if (recovered.getKeys() > 0) {
             note(
                     "The log had lost %,d erased keys or prefixes that replicas knew. They stay erased, and are purged once erasure %d is."

@@ -1,5 +1,6 @@
 package dev.tarn.cli.node;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.UInt32Value;
 import dev.tarn.net.NettyTransport;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * have changed Kafka's quorum. So a log node keeps a note of the members, and goes by that.
  *
  * <p>On a secure cluster, each node also says whether its certificate states its role, until it hears that the cluster is in the format
- * which requires that. It keeps a note of this too, and from then on refuses certificates that state none.
+ * which requires that. It keeps a note of this too, and from then on refuses certificates that state none. Its disk may be empty
+ * or old, so a node that has been renewed presumes that format at each start, until a controller tells it otherwise.
  */
 final class Enrolment {
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
@@ -48,6 +50,9 @@ final class Enrolment {
     private static final Duration NOTE_PERIOD = Duration.ofSeconds(3);
 
     private static final int STATED_ROLES_FORMAT = 6;
+
+    /** What a controller answers until it has read the control log. One of release 0.5.0 always answers 0. */
+    private static final int UNREAD_FORMAT = 1;
 
     private final ClusterConfig cluster;
     private final NodeConfig node;
@@ -72,12 +77,14 @@ final class Enrolment {
                     STATED_ROLES_FORMAT,
                     node.name());
         }
+        // A gateway's certificate stated its role before any renewal, and no node calls a gateway.
+        keyring.ifPresent(ring -> ring.presumeStatedRoles(node.role() != Role.GATEWAY && !hasUnstatedRole()));
         heedFormat(formatNote.read().getValue());
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
             CompletableFuture<Optional<NodeConfig>> old = oldController(transport);
             for (int attempt = 1; ; attempt++) {
                 Optional<CheckInResult> answer = ask(transport, cluster.nodes(Role.CONTROLLER));
-                answer.ifPresent(result -> heedFormat(result.getFormat()));
+                answer.ifPresent(this::heedAnswer);
                 old.join().ifPresent(controller -> {
                     throw OldPrograms.oldNode(node.name() + " may not start. Controller " + controller.name());
                 });
@@ -149,14 +156,22 @@ final class Enrolment {
         }
     }
 
-    private void takeNotes(CheckInResult answer) {
+    @VisibleForTesting
+    void takeNotes(CheckInResult answer) {
         Members members = answer.getMembers();
         if (node.role() == Role.LOG && members.getLogRegionsCount() > 0 && !members.equals(note.read())) {
             note.write(members);
         }
+        heedAnswer(answer);
         if (keyring.isPresent() && answer.getFormat() > formatNote.read().getValue()) {
-            heedFormat(answer.getFormat());
             formatNote.write(UInt32Value.of(answer.getFormat()));
+        }
+    }
+
+    private void heedAnswer(CheckInResult answer) {
+        heedFormat(answer.getFormat());
+        if (answer.getFormat() != UNREAD_FORMAT) {
+            keyring.ifPresent(ring -> ring.presumeStatedRoles(false));
         }
     }
 

@@ -49,7 +49,7 @@ public final class FeedsCommand extends Subcommand {
     @Option(
             names = "--caught-up",
             paramLabel = "FEED",
-            description = "After a restore: the feed will send no old message again, so the dataset needn't wait for it.")
+            description = "After a restore or a loss: the feed will send no old message again, so the dataset needn't wait for it.")
     @Nullable
     String caughtUp;
 

@@ -301,7 +301,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         return Resender.patiently(() -> epoch.change(client.admin(), dataset, change));
     }
 
-    /** Whether the dataset waits until this feed has sent again what a restore took back. */
+    /** Whether the dataset waits until this feed has sent again what a restore or a loss took back. */
     boolean isAwaited() {
         return ResendRules.awaits(dataset(), epoch.index());
     }

@@ -1,0 +1,161 @@
+package dev.tarn.protocol.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.BeginRestore;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.EndResends;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.PutFeed;
+import dev.tarn.proto.Resends;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ResendRulesTest {
+    private static final Feed TOPIC = Feed.newBuilder()
+            .setName("group")
+            .setSource("views")
+            .setEpoch(1)
+            .setRounds(1)
+            .build();
+
+    private final Operator tarn = new Operator();
+    private long restores;
+
+    @BeforeEach
+    void feed() {
+        tarn.edit("a", dataset -> dataset.setStreamed(true).addFeeds(TOPIC).addFeeds(files(5)));
+    }
+
+    @Test
+    void theDatasetOpensOnlyAfterItsLastFeedAndTakesNoOlderData() {
+        restore(false, TOPIC, files(3));
+
+        put(1, feed -> feed.setRun(files(4).getRun()), false);
+        put(0, feed -> feed, true);
+        end(500);
+        assertThat(awaited()).containsExactly(1);
+        assertThatThrownBy(() -> tarn.patch("a", "early", 400)).hasMessageContaining("hourly (to run 5)");
+
+        put(1, feed -> feed.setRun(files(5).getRun()), false);
+        assertThat(ResendRules.refusesWrites(tarn.dataset("a"))).isTrue();
+        end(500);
+
+        assertThat(ResendRules.isClosed(tarn.dataset("a"))).isFalse();
+        assertThatThrownBy(() -> tarn.push("a", "late", 499)).hasMessageContaining("had caught up");
+        tarn.push("a", "later", 500);
+    }
+
+    @Test
+    void aSecondRestoreStillAwaitsTheRunsThatTheFirstTook() {
+        restore(false, TOPIC, files(3));
+        restore(false, TOPIC, files(3));
+        assertThat(tarn.dataset("a").getResends().getFeeds(1).getRun()).isEqualTo(5);
+
+        restore(false, TOPIC, files(5));
+        assertThat(awaited()).containsExactly(0);
+    }
+
+    @Test
+    void aTopicIsAwaitedUnderTheBackupsGroupToo() {
+        restore(false, Feed.newBuilder().setName("group").build(), files(5), TOPIC.toBuilder().setName("former").build());
+
+        put(0, feed -> feed.clearName(), false);
+
+        assertThat(awaited()).containsExactly(2);
+    }
+
+    @Test
+    void separateKeysLetWritesGoOnButNoPatch() {
+        restore(true, TOPIC, files(3));
+
+        assertThat(ResendRules.refusesWrites(tarn.dataset("a"))).isFalse();
+        assertThatThrownBy(() -> tarn.patch("a", "early", 400)).hasMessageContaining("takes no patches or pushes");
+    }
+
+    @Test
+    void anUndoneRestoreOpensTheDatasetAtOnce() {
+        hold(false);
+        assertThat(ResendRules.refusesWrites(tarn.dataset("a"))).isTrue();
+
+        tarn.run("a", Command.newBuilder().setAbortRestore(restores));
+
+        assertThat(ResendRules.isClosed(tarn.dataset("a"))).isFalse();
+    }
+
+    /** S1606. */
+    @Test
+    void anAcceptedLossTakesTheFeedsBackToo() {
+        tarn.run("a", Command.newBuilder().setAcceptLoss(Operator.NOTHING));
+        tarn.edit("a", dataset -> dataset.clearLossUnmarked());
+
+        assertThat(ResendRules.refusesWrites(tarn.dataset("a"))).isTrue();
+        put(1, feed -> feed, false);
+        assertThat(awaited()).containsExactly(0, 1);
+        put(1, feed -> feed.setRun(feed.getRun().toBuilder().setGeneration(1)), false);
+        assertThat(awaited()).containsExactly(0);
+    }
+
+    private static Feed files(long run) {
+        return Feed.newBuilder()
+                .setName("hourly")
+                .setEpoch(1)
+                .setRun(Feed.Run.newBuilder().setNumber(run).setGeneration(0))
+                .build();
+    }
+
+    private void hold(boolean separateKeys) {
+        long id = tarn.dataset("a").getId();
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setBeginRestore(BeginRestore.newBuilder()
+                                .setId(++restores)
+                                .setConfirmed(true)
+                                .setSeparateKeys(separateKeys)
+                                .addDatasetIds(id)
+                                .addRewoundIds(id)));
+    }
+
+    private void restore(boolean separateKeys, Feed... feeds) {
+        hold(separateKeys);
+        List<Feed> planned = List.of(feeds).stream()
+                .map(feed -> feed.toBuilder().setEpoch(10 * restores).build())
+                .toList();
+        tarn.serve(
+                "a",
+                tarn.hold("a", "backup " + restores, 200 + restores, begin -> begin.setOfRestore(true)
+                        .setNow(Operator.NOTHING)
+                        .setRestoreId(restores)
+                        .addAllRestoredFeeds(planned)));
+        tarn.edit("a", dataset -> dataset.clearRestore().getFeedsBuilderList().forEach(Feed.Builder::clearPaused));
+    }
+
+    private void put(int index, UnaryOperator<Feed.Builder> change, boolean caughtUp) {
+        Feed before = tarn.dataset("a").getFeeds(index);
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setPutFeed(PutFeed.newBuilder()
+                                .setIndex(index)
+                                .setBefore(before)
+                                .setAfter(change.apply(before.toBuilder()))
+                                .setCaughtUp(caughtUp)));
+    }
+
+    private void end(long cut) {
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setEndResends(EndResends.newBuilder().setId(restores).addCut(cut)));
+    }
+
+    private List<Integer> awaited() {
+        return tarn.dataset("a").getResends().getFeedsList().stream()
+                .map(Resends.Awaited::getFeed)
+                .toList();
+    }
+}
