@@ -46,3 +46,20 @@ Both ran with `TINY=1`, which is one server and one controller a region, at a lo
 
 Closes on TLS, certificates and `--tombstones` were only read. Nothing was run on accepted losses, checkpoints, canaries, Spark or embedded readers beside a restore, on a controller's death within
 a restore's steps, on feeds that 0.5.0 left paused, on its feeds running into format 6, on real cluster clients of Redis, or on the move from an existing Kafka. `tarn explain` was run once.
+
+## The checker's whole upgrade, in the next session
+
+A model ran this once, at 74d58fa6, to its end. The machine's load average was 140, and at most 226, and the run had a low priority on eight shared cores.
+
+    lab/check/run upgrade --seed 7301 --minutes 3 --rate .12 --new-clients west
+
+It upgraded 24 nodes from 0.5.0. All log nodes were killed in the middle of that, then all nodes, and all controllers as the format changed. Five more faults followed. All 304,987 saved writes were in the log, and none of 2,215,037 values was wrong.
+The record had no hole, so the two missing writes of the run that was cut off did not come back. That run's record is gone, and its cause stays inferred.
+
+**It exited with 1, for promise 53.** Two of 60,040 judged writes, at Redis, were saved and got `OUTCOME_UNKNOWN` with "Another write of the key came just before it, which replicas may have ignored".
+Both were answers of release 0.5.0, whose bug [H1386](bugs/H1386-counts-beside-writes-with-ids.md) that is.
+
+- The sentence is in 0.5.0's `RedisRows`, and nowhere in this release's source.
+- They ended at 382.1 s and 382.4 s, and the first gateway was stopped for its upgrade at 383.9 s.
+
+No other line was broken. The checker was not changed to excuse old gateways, and the seed was not run again. So an upgrade keeps every promise but for that fault, which the old gateways have until they are replaced.

@@ -11,6 +11,14 @@ SHARED, OWN = pathlib.Path("../shared/bugs").resolve(), pathlib.Path(__file__).r
 NUMBERED = dict((path, name) for name, path in re.findall(r'"([\w-]+)": \(SHARED / "([^"]+)"', (OWN / "with_numbered_runs.py").read_text()))
 # Their subject is an option that the adaptors would replace.
 AS_THEY_ARE = {"S609", "S610", "S1502", "H1507"}
+STAND_INS = {
+    "restore/restore_drops_a_later_patch.py": ["S1501-restore-drops-a-later-patch.py"],
+    "gateway/glide_mget_mixes_versions.py": ["glide_mget_of_tagged_keys.py", SHARED],
+    "feeds/feed_upgrade_counts_an_id_twice.py": ["W1505-an-id-across-a-feeds-upgrade.py"],
+    "versions/nightly_push_is_refused_for_good_after_one_addition.py": ["H1507-one-addition-blocks-the-night.py"],
+    "spark/confirmed_hole_lifts_feed_checks.py": ["S609-confirmed-hole-lifts-feed-checks.py"],
+}
+NEEDS_OWN_CLUSTER = r'\.kill|\.pause|\.wipe|"local"|SIGSTOP|c\.nodes\(|class \w+\(|c\.dir|"region"|"server"|"security"'
 VERDICTS = {0: "passed", 1: "SHOWN"}
 
 
@@ -42,6 +50,7 @@ def main():
     parser.add_argument("--port", type=int, default=21000, help="the first of 200 for each job")
     parser.add_argument("--seconds", type=int, default=1200)
     parser.add_argument("--only", default="", help="of 'ID SCRIPT'")
+    parser.add_argument("--running", help="the folder of a local cluster that is up, for the scripts that harm no node")
     parser.add_argument("--skip", default="^$")
     parser.add_argument("--logs", type=pathlib.Path, help="a folder for each run's output. A file named `stop` there ends the runner in good order")
     options = parser.parse_args()
@@ -60,11 +69,16 @@ def main():
         port = ports.get()
         env = {**os.environ, "BAR_PORT": str(port), "PYTHONDONTWRITEBYTECODE": "1", **({"CONTROL": "1"} if mode == "control" else {})}
         ways = [("as it is", [SHARED / script], {})]
-        if script in NUMBERED:
+        text = (SHARED / script).read_text()
+        if options.running and "with Plain(" in text and not re.search(NEEDS_OWN_CLUSTER, text):
+            env["RUNNING"] = options.running
+        if script in STAND_INS:
+            ways = [("stand-in", [OWN / STAND_INS[script][0], *STAND_INS[script][1:]], {})]
+        elif script in NUMBERED:
             ways = [("numbered runs", [OWN / "with_numbered_runs.py", NUMBERED[script]], {})]
         elif bug not in AS_THEY_ARE:
             adapted = ("named choices", [OWN / "with-named-choices.py", SHARED / script], {"NOW_AS_CUT": "1"})
-            ways = [adapted] if re.search(r'"now"|"--confirm"|"erase"', (SHARED / script).read_text()) else ways + [adapted]
+            ways = [adapted] if re.search(r'"--as-of"|"--confirm"|"erase"|from program ', text) else ways + [adapted]
         for way, command, more in ways:
             began = time.monotonic()
             verdict, text = attempt(command, {**env, **more}, options.seconds)

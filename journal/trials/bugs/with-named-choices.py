@@ -4,16 +4,25 @@
 
 The load is run without the option, and again with each confirmation that a refusal prints. That lifts what the bare option did, which was
 all but missing-erasures. The erasure gets --only, which is what it meant. The script's checks and its verdict are untouched.
+With NOW_AS_CUT=1, `--as-of now` or Java's `AsOf.NOW` becomes a cut that is taken just before, and an age becomes the time that it meant.
 Don't use it for the scripts of S609 or H1507, whose subject is the bare option."""
-import pathlib, re, runpy, subprocess, sys
+import datetime, os, pathlib, re, runpy, subprocess, sys
 
-plain_run = subprocess.run
+plain_run, plain_write = subprocess.run, pathlib.Path.write_text
 
 
 def run(command, *args, **options):
     words = [] if isinstance(command, str) else [str(word) for word in command]
     if not any(pathlib.PurePath(word).name == "tarn" for word in words):
         return plain_run(command, *args, **options)
+    if os.environ.get("NOW_AS_CUT") and "--as-of" in words and "push" in words:
+        at = words.index("--as-of") + 1
+        if words[at] == "now":
+            cut = [words[0], "cut", words[words.index("push") + 1]]
+            words[at] = plain_run(cut, env=options.get("env"), text=True, capture_output=True, check=True).stdout.strip()
+        elif age := re.fullmatch(r"(\d+)([smhd])", words[at]):
+            seconds = int(age[1]) * dict(s=1, m=60, h=3600, d=86400)[age[2]]
+            words[at] = (datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(seconds=seconds)).isoformat(timespec="milliseconds")
     lifts_all = "--confirm" in words and {"push", "write", "ingest", "export"} & set(words)
     if lifts_all:
         words.remove("--confirm")
@@ -26,7 +35,13 @@ def run(command, *args, **options):
         words.append(advised[0])
 
 
-subprocess.run = run
+def write_text(path, text, *args, **options):
+    if os.environ.get("NOW_AS_CUT") and path.suffix == ".java":
+        text = re.sub(r"(begin\((\w+), (\w+), )AsOf\.NOW", r"\1AsOf.cut(await(dev.tarn.client.Cut.take(\2, \3, java.time.Duration.ZERO)))", text)
+    return plain_write(path, text, *args, **options)
+
+
+subprocess.run, pathlib.Path.write_text = run, write_text
 sys.argv = sys.argv[1:]
 sys.path.insert(0, str(pathlib.Path(sys.argv[0]).resolve().parent))
 runpy.run_path(sys.argv[0], run_name="__main__")

@@ -215,8 +215,10 @@ class SparkStreamIT {
         backUp(backup);
 
         cluster.tarn("restore", name, backup, "--confirm");
+        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isTrue();
         run(adding(events()));
         assertViews(11, 11);
+        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isFalse();
 
         arrive(2);
         run(adding(events()));

@@ -176,8 +176,8 @@ class StoredReleasesIT {
 
         cluster.tarn("restore", "counted", "counted.backup", "--confirm");
         datasets.assertRows("counted", "{'n':1011}", "{'n':11}");
-        datasets.write("counted", Datasets.THOUSAND);
         cluster.tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
+        datasets.write("counted", Datasets.THOUSAND);
         datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
 
         cluster.tarn("restore", "heir", "heir.backup", "--confirm");
