@@ -10,5 +10,5 @@
 
 **Fix.** Until its feeds have caught up, a dataset takes nothing but their messages. [Resends](../resends.md) has the options and the costs.
 
-**Tests.** `RestoreSchedulesTest.nothingIsSavedBeneathTheMessagesThatFeedsSendAgain` failed in all ten schedules with the rule switched off. `SlowRestoreIT.nothingIsTakenThatAResentMessageWouldLandOn` replaces the expected failure,
+**Tests.** `RestoreSchedulesTest.nothingIsSavedBeneathTheMessagesThatFeedsSendAgain` failed in all ten schedules with the rule switched off. Those took too long, so they were cut to five shorter ones. The group's two then drew no served restore, so each schedule now goes on until it has had one. `SlowRestoreIT.nothingIsTakenThatAResentMessageWouldLandOn` replaces the expected failure,
 and `theLogRefusesAWriterThatHasNotHeardUntilTheFeedIsGivenUp` and `LostOffsetsTest.aNodeThatHasMissedARestoreTakesNoPlainWrite` cover the log nodes. The last two were not seen failing.

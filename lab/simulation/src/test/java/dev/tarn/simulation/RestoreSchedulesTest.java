@@ -21,10 +21,7 @@ class RestoreSchedulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nothingIsSavedBeneathTheMessagesThatFeedsSendAgain(boolean ofGroup) {
-        Multiset<String> done = run(Math.max(1, count(ofGroup) / 2), ofGroup, true);
-        if (count(ofGroup) >= 4) {
-            assertThat(done).contains("restore", "resend");
-        }
+        assertThat(run(Math.max(1, count(ofGroup) / 2), ofGroup, true).elementSet()).contains("restore", "resend");
     }
 
     private static long count(boolean ofGroup) {

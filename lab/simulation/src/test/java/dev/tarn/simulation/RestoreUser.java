@@ -100,6 +100,7 @@ final class RestoreUser {
     /** Whether the feeds are of the kind that a restore waits for. */
     private final boolean awaited;
 
+    private boolean hasResent;
     private int ranks;
     private boolean calm = true;
 
@@ -127,6 +128,11 @@ final class RestoreUser {
         simulation.faults.heal();
         world.scheduler.runFor(20_000);
         work(awaited ? 1 : 4);
+        while (awaited && !hasResent) {
+            members.forEach(Member::addMessage);
+            members.forEach(Member::catchUp);
+            restore();
+        }
         for (Member member : members) {
             world.scheduler.await(
                     PATIENCE_MS, () -> readOwnWrites(member) ? Optional.empty() : Optional.of("no read is answered"));
@@ -298,6 +304,7 @@ final class RestoreUser {
         if (behind && resends && early.isPresent()) {
             world.scheduler.check(!begins(member, early.get()), () -> "Old messages count on top of a late push");
             done.add("resend");
+            hasResent = true;
         }
     }
 
