@@ -2,8 +2,6 @@ package dev.tarn.push;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.IntFunction;
-import dev.tarn.protocol.rules.ResendRules;
 import com.google.common.collect.Lists;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Internal;
@@ -22,6 +20,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.feed.FeedRewind;
 import java.time.Duration;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -85,7 +85,8 @@ public final class RestoreJob {
 
     /** @param separateKeys whether no other writer has the feeds' keys, so that other writes needn't wait for the feeds */
     public CompletableFuture<ClusterState> hold(boolean confirmed, boolean separateKeys) {
-        BeginRestore.Builder begin = BeginRestore.newBuilder().setId(id).setConfirmed(confirmed).setSeparateKeys(separateKeys);
+        BeginRestore.Builder begin =
+                BeginRestore.newBuilder().setId(id).setConfirmed(confirmed).setSeparateKeys(separateKeys);
         for (Part part : parts) {
             begin.addDatasetIds(part.dataset.getId());
             part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
@@ -139,7 +140,10 @@ public final class RestoreJob {
         }
         FeedRewind.Plan plan = part.feeds.get().plan(admin.state(), held);
         int partitions = plan.feeds().isEmpty() ? 0 : held.getSpec().getPartitions();
-        return append(held, ResendRules.refusesWrites(held) ? partitions : 0, unused -> StreamMarks.announceRestore(held))
+        return append(
+                        held,
+                        ResendRules.refusesWrites(held) ? partitions : 0,
+                        unused -> StreamMarks.announceRestore(held))
                 .thenCompose(announced -> append(held, partitions, plan::record))
                 .thenApply(offsets -> begin.addAllRestoredFeeds(plan.feeds())
                         .addAllRestoredOrigins(plan.origins())

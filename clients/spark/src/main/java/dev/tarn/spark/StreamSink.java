@@ -2,7 +2,6 @@ package dev.tarn.spark;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.protocol.control.States;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.ClusterState;
@@ -13,6 +12,7 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
@@ -171,7 +171,9 @@ final class StreamSink implements Sink {
     private void reportCaughtUp(StreamRows rows, FeedEpoch feed) {
         patiently(target, client -> {
             // The state at hand is as new as the batch's last check.
-            if (States.dataset(client.admin().state(), rows.dataset().getId()).filter(dev.tarn.proto.Dataset::hasResends).isPresent()) {
+            if (States.dataset(client.admin().state(), rows.dataset().getId())
+                    .filter(dev.tarn.proto.Dataset::hasResends)
+                    .isPresent()) {
                 feed.reportCaughtUp(client.admin(), rows.dataset());
             }
             return true;

@@ -215,10 +215,10 @@ class SparkStreamIT {
         backUp(backup);
 
         cluster.tarn("restore", name, backup, "--confirm");
-        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isTrue();
+        assertThat(cluster.tarn("feeds", name).findValue("awaited").asBoolean()).isTrue();
         run(adding(events()));
         assertViews(11, 11);
-        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isFalse();
+        assertThat(cluster.tarn("feeds", name).findValue("awaited").asBoolean()).isFalse();
 
         arrive(2);
         run(adding(events()));

@@ -169,7 +169,7 @@ public final class Keyring {
             String trusted = Files.readString(folder.trusted());
             String users = config.isNode() ? Files.readString(folder.access()) : "";
             boolean requiresRoles = REQUIRING_ROLES.contains(ownFile()) || PRESUMING_ROLES.contains(ownFile());
-            String text = own + trusted + users + requiresRoles;
+            String text = own + trusted + users + requiresRoles + REQUIRING_ROLES.contains(ownFile());
             if (earlier != null && text.equals(loadedText)) {
                 return earlier;
             }

@@ -1,16 +1,16 @@
 package dev.tarn.simulation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tarn.proto.StreamRecord;
-import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -84,7 +84,8 @@ final class LogCluster {
 
     CompletableFuture<Long> save(Topic topic, int partition, byte[] value) {
         if (isFenced(topic, value)) {
-            return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "The feeds are catching up"));
+            return CompletableFuture.failedFuture(
+                    new TarnException(ErrorCode.UNAVAILABLE, "The feeds are catching up"));
         }
         CompletableFuture<Long> saved = memory.append(topic, partition, value);
         scheduler.when(saved, _ -> saved(topic, partition, value), _ -> {});
@@ -95,7 +96,9 @@ final class LogCluster {
     private boolean isFenced(Topic topic, byte[] value) {
         try {
             return topic.kind() == Topic.Kind.STREAM
-                    && States.dataset(truth.state(), topic.datasetId()).filter(ResendRules::refusesWrites).isPresent()
+                    && States.dataset(truth.state(), topic.datasetId())
+                            .filter(ResendRules::refusesWrites)
+                            .isPresent()
                     && ResendRules.isPlainWrite(StreamRecord.parseFrom(value));
         } catch (InvalidProtocolBufferException malformed) {
             return true;

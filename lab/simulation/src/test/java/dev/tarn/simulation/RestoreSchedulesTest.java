@@ -21,7 +21,8 @@ class RestoreSchedulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nothingIsSavedBeneathTheMessagesThatFeedsSendAgain(boolean ofGroup) {
-        assertThat(run(Math.max(1, count(ofGroup) / 2), ofGroup, true).elementSet()).contains("restore", "resend");
+        assertThat(run(Math.max(1, count(ofGroup) / 2), ofGroup, true).elementSet())
+                .contains("restore", "resend");
     }
 
     private static long count(boolean ofGroup) {

@@ -2,10 +2,10 @@ package dev.tarn.simulation;
 
 import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
 
-import dev.tarn.client.RecordWrite;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
+import dev.tarn.client.RecordWrite;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -284,8 +284,10 @@ final class RestoreUser {
 
     private boolean begins(Member member, Cut cut) {
         PushOptions options = world.oneIn(2) ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT;
-        Optional<PushJob> job = commands.attempt("intrusion", PushJob.begin(user.tarn(), member.name, AsOf.cut(cut), 0, options), false);
-        job.ifPresent(begun -> commands.attempt("abort", begun.abort("It was only a try").thenApply(_ -> true), false));
+        Optional<PushJob> job = commands.attempt(
+                "intrusion", PushJob.begin(user.tarn(), member.name, AsOf.cut(cut), 0, options), false);
+        job.ifPresent(begun ->
+                commands.attempt("abort", begun.abort("It was only a try").thenApply(_ -> true), false));
         return job.isPresent();
     }
 

@@ -1,19 +1,19 @@
 package dev.tarn.simulation;
 
-import java.util.function.UnaryOperator;
-import java.util.concurrent.CompletableFuture;
-import dev.tarn.proto.PutFeed;
-import dev.tarn.proto.Command;
-import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Sends numbered messages as a real feed does: it waits while it is paused, and starts over if its epoch has ended. */
 record SimFeed(World world, SimClient client, String dataset, Session session) {
@@ -49,7 +49,9 @@ record SimFeed(World world, SimClient client, String dataset, Session session) {
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
             if (ResendRules.awaits(describe(), 0)) {
                 world.scheduler.await(
-                        RandomUser.PATIENCE_MS, "A report", put(feed -> feed, true).handle((_, _) -> true));
+                        RandomUser.PATIENCE_MS,
+                        "A report",
+                        put(feed -> feed, true).handle((_, _) -> true));
             }
             return ResendRules.isClosed(describe()) ? Optional.of("the dataset stays closed") : Optional.empty();
         });

@@ -86,7 +86,9 @@ final class LostOffsets {
         int losses = accepted.losses(datasetId);
         Known known = datasets().get(datasetId);
         Optional<ApiException> closed = RestoreFence.objection(
-                known == null ? Dataset.getDefaultInstance() : known.dataset(), accepted.restoreSteps(datasetId), records);
+                known == null ? Dataset.getDefaultInstance() : known.dataset(),
+                accepted.restoreSteps(datasetId),
+                records);
         if (closed.isPresent()) {
             return closed;
         }

@@ -1,16 +1,16 @@
 package dev.tarn.broker;
 
-import java.util.function.ToLongFunction;
-import dev.tarn.proto.DiskReport;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.StreamRecord;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -65,7 +65,8 @@ final class NotedHeartbeats {
                 disk.update(stamp -> stamp.putAllAcceptedLosses(losses).putAllRestoreSteps(restoreSteps));
             }
         } catch (IOException failure) {
-            LoggerFactory.getLogger(NotedHeartbeats.class).warn("Can't note a loss or a restore: {}", failure.toString());
+            LoggerFactory.getLogger(NotedHeartbeats.class)
+                    .warn("Can't note a loss or a restore: {}", failure.toString());
         }
     }
 

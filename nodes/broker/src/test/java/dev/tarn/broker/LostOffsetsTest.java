@@ -3,15 +3,15 @@ package dev.tarn.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.proto.Resends;
-import dev.tarn.proto.Mark;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.Mark;
 import dev.tarn.proto.Region;
+import dev.tarn.proto.Resends;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyHash;
@@ -153,7 +153,8 @@ class LostOffsetsTest {
     @Test
     void aNodeThatHasMissedARestoreTakesNoPlainWrite(@TempDir Path own, @TempDir Path empty) throws IOException {
         StreamRecord announcement = HEARTBEAT.toBuilder().setRestoreSteps(2).build();
-        StreamRecord message = WRITE.toBuilder().addMarks(Mark.getDefaultInstance()).build();
+        StreamRecord message =
+                WRITE.toBuilder().addMarks(Mark.getDefaultInstance()).build();
         start(own);
         assertThat(objection(10, announcement)).containsInstanceOf(RetriableException.class);
 
@@ -167,9 +168,14 @@ class LostOffsetsTest {
         assertThat(objection(10, WRITE)).as("on a new disk").isPresent();
 
         Dataset.Builder dataset = state.getDatasetsOrThrow("d").toBuilder().setRestoreSteps(4);
-        state = state.toBuilder().putDatasets("d", dataset.setResends(Resends.getDefaultInstance()).build()).build();
+        state = state.toBuilder()
+                .putDatasets(
+                        "d", dataset.setResends(Resends.getDefaultInstance()).build())
+                .build();
         assertThat(objection(10, message, WRITE)).as("while the feeds catch up").isPresent();
-        state = state.toBuilder().putDatasets("d", dataset.clearResends().build()).build();
+        state = state.toBuilder()
+                .putDatasets("d", dataset.clearResends().build())
+                .build();
         assertThat(objection(10, WRITE, announcement)).isEmpty();
     }
 

@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.CheckInResult;
 import dev.tarn.proto.ClusterState;
@@ -10,6 +9,7 @@ import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /** Whether a node that is starting belongs to the cluster. */
@@ -23,7 +23,8 @@ final class CheckIns {
                 .setCheckInResult(CheckInResult.newBuilder()
                         .setRefusal(refusal(state, node).orElse(""))
                         .setMembers(state.getMembers())
-                        .setFormat(isCurrent || format == ControlFold.FORMAT ? format : States.format(ControlFold.EMPTY)))
+                        .setFormat(
+                                isCurrent || format == ControlFold.FORMAT ? format : States.format(ControlFold.EMPTY)))
                 .build();
     }
 

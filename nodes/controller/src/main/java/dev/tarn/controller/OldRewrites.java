@@ -2,7 +2,6 @@ package dev.tarn.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tarn.protocol.rules.Rewrites;
 import com.google.common.collect.Iterables;
 import dev.tarn.log.RewrittenErasures;
 import dev.tarn.log.Topic;
@@ -13,6 +12,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DoubtfulRewrites;
+import dev.tarn.protocol.rules.Rewrites;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,7 +35,9 @@ record OldRewrites(Term term, Controller.Environment world) {
         Manifest rows = rewrite.getManifest();
         boolean showsItsCoding = rows.getPartitionsList().stream().anyMatch(partition -> partition.getEndOffset() > 0)
                 || (rows.getCountsDictionary()
-                        && States.push(dataset, rewrite.getRewrites()).filter(Push::hasOfRestore).isPresent());
+                        && States.push(dataset, rewrite.getRewrites())
+                                .filter(Push::hasOfRestore)
+                                .isPresent());
         return States.neededPushes(dataset).stream()
                 .filter(push -> !showsItsCoding && push.getOver() == rewrite.getRewrites())
                 .map(push -> Rewrites.storage(dataset, push))
@@ -50,8 +52,9 @@ record OldRewrites(Term term, Controller.Environment world) {
             for (int index = 0; index < checkpoint.getManifest().getPartitionsCount(); index++) {
                 int partition = index;
                 long end = checkpoint.getManifest().getPartitions(partition).getEndOffset();
-                found = found.thenCompose(earlier ->
-                        earlier ? completedFuture(true) : RewrittenErasures.hasFrames(world.log(), topic, partition, end));
+                found = found.thenCompose(earlier -> earlier
+                        ? completedFuture(true)
+                        : RewrittenErasures.hasFrames(world.log(), topic, partition, end));
             }
         }
         return found;

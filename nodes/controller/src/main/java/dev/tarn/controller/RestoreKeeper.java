@@ -3,13 +3,13 @@ package dev.tarn.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
-import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Log;
-import dev.tarn.proto.EndResends;
-import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.EndResends;
 import dev.tarn.proto.RunningRestore;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +58,8 @@ final class RestoreKeeper {
     }
 
     private CompletableFuture<Long> open(Dataset dataset) {
-        return StreamMarks.all(StreamMarks.append(marker.log(), dataset, dataset.getSpec().getPartitions()))
+        return StreamMarks.all(StreamMarks.append(
+                        marker.log(), dataset, dataset.getSpec().getPartitions()))
                 .thenComposeAsync(
                         marks -> term.command(Pushes.about(dataset)
                                 .setEndResends(EndResends.newBuilder()

@@ -100,10 +100,13 @@ class OldProgramsTest {
                 .setMembers(cluster.state().getMembers())
                 .setKnownFormat(4)
                 .build();
-        assertThat(CheckIns.answer(cluster.state(), true, gateway).getCheckInResult().getRefusal())
+        assertThat(CheckIns.answer(cluster.state(), true, gateway)
+                        .getCheckInResult()
+                        .getRefusal())
                 .contains(REFUSAL);
         assertThat(CheckIns.answer(
-                                cluster.state(), true,
+                                cluster.state(),
+                                true,
                                 gateway.toBuilder().setKnownFormat(5).build())
                         .getCheckInResult()
                         .getRefusal())

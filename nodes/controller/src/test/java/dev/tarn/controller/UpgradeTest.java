@@ -131,7 +131,9 @@ class UpgradeTest {
                 .setMembers(cluster.state().getMembers())
                 .setServer(Servers.named(cluster.state(), "west-s3"))
                 .build();
-        return CheckIns.answer(cluster.state(), true, checkIn).getCheckInResult().getRefusal();
+        return CheckIns.answer(cluster.state(), true, checkIn)
+                .getCheckInResult()
+                .getRefusal();
     }
 
     @Test

@@ -310,7 +310,9 @@ public final class Writer {
             @Nullable ObjIntConsumer<WriteResult> each) {
         Session session = request.session();
         Topic topic = Topic.stream(writes.dataset);
-        TarnException refusal = (writes.areOfFeeds() ? WriteRefusals.of(control.state(), request.name()) : WriteRefusals.ofPlainWrites(control.state(), request.name()))
+        TarnException refusal = (writes.areOfFeeds()
+                        ? WriteRefusals.of(control.state(), request.name())
+                        : WriteRefusals.ofPlainWrites(control.state(), request.name()))
                 .or(() -> writes.earliestEventMs()
                         .flatMap(ms -> OldPushes.refusalOfEvent(control.state(), request.name(), ms)))
                 .or(control::logLost)

@@ -2,7 +2,6 @@ package dev.tarn.push.feed;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -14,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -61,7 +61,14 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         for (Dataset now = current(admin, known); ResendRules.awaits(now, index) && holdsIn(now); ) {
             Feed same = now.getFeeds(index);
             try {
-                submit(admin, now, PutFeed.newBuilder().setIndex(index).setBefore(same).setAfter(same).setCaughtUp(true));
+                submit(
+                        admin,
+                        now,
+                        PutFeed.newBuilder()
+                                .setIndex(index)
+                                .setBefore(same)
+                                .setAfter(same)
+                                .setCaughtUp(true));
             } catch (TarnException e) {
                 if (e.code() != ErrorCode.CONFLICT) {
                     throw e;
@@ -75,7 +82,9 @@ public record FeedEpoch(int index, Feed feed, long generation) {
     /** After the last feed has caught up, a controller needs a moment to open the dataset. Blocks. */
     public static void outwaitOpening(Admin admin, Dataset known) {
         await(admin.awaitState(
-                        state -> States.dataset(state, known.getId()).filter(ResendRules::isDue).isEmpty(),
+                        state -> States.dataset(state, known.getId())
+                                .filter(ResendRules::isDue)
+                                .isEmpty(),
                         OPENING_PATIENCE)
                 .exceptionally(stillClosed -> admin.state()));
     }
@@ -141,7 +150,13 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Throws CONFLICT unless the feed at that index is still as the given dataset has it. Blocks. */
     public static void replace(Admin admin, Dataset dataset, int index, Feed after) {
-        submit(admin, dataset, PutFeed.newBuilder().setIndex(index).setBefore(FeedRules.at(dataset, index)).setAfter(after));
+        submit(
+                admin,
+                dataset,
+                PutFeed.newBuilder()
+                        .setIndex(index)
+                        .setBefore(FeedRules.at(dataset, index))
+                        .setAfter(after));
     }
 
     private static void submit(Admin admin, Dataset dataset, PutFeed.Builder put) {

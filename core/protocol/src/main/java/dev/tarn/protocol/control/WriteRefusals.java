@@ -1,11 +1,11 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ResendRules;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;

@@ -66,9 +66,11 @@ public final class ResendRules {
             return refused + " for a moment, as its feeds have just caught up";
         }
         String feeds = resends.getFeedsList().stream()
-                .map(awaited -> nameOf(dataset, awaited) + (awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : ""))
+                .map(awaited ->
+                        nameOf(dataset, awaited) + (awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : ""))
                 .collect(joining(", "));
-        return refused + " until these feeds have caught up after a restore or a loss, since their old messages would land on top: "
+        return refused
+                + " until these feeds have caught up after a restore or a loss, since their old messages would land on top: "
                 + feeds + ". Run them. For a feed that will send no old message, run `tarn feeds " + name
                 + " --caught-up " + nameOf(dataset, resends.getFeeds(0)) + "`";
     }
@@ -97,7 +99,9 @@ public final class ResendRules {
             Optional<Resends.Awaited> earlier = find(dataset.getResends(), index);
             if (feed.hasRun()) {
                 long run = earlier.map(Resends.Awaited::getRun).orElse(0L);
-                resends.addFeedsBuilder().setFeed(index).setRun(Math.max(run, feed.getRun().getNumber()));
+                resends.addFeedsBuilder()
+                        .setFeed(index)
+                        .setRun(Math.max(run, feed.getRun().getNumber()));
             } else if (earlier.isPresent()) {
                 resends.addFeeds(earlier.get());
             } else if (feed.getRounds() > 0
@@ -112,7 +116,8 @@ public final class ResendRules {
     /** Nothing says which feeds have lost messages. The step lets the acceptance's heartbeats tell log nodes that their state is old. */
     static void atLoss(Dataset.Builder dataset) {
         long step = dataset.getRestoreSteps() + 1;
-        atHold(dataset, step, false).ifPresent(resends -> dataset.setResends(resends).setRestoreSteps(step));
+        atHold(dataset, step, false)
+                .ifPresent(resends -> dataset.setResends(resends).setRestoreSteps(step));
     }
 
     /** What a restore awaits once it knows its backup's feeds. */
@@ -142,7 +147,8 @@ public final class ResendRules {
                 && !awaits(held, awaited.getFeed())
                 && planned.getInputsCount() > 0
                 && !planned.getUnfinished()
-                && planned.getInputsList().equals(held.getFeeds(awaited.getFeed()).getInputsList());
+                && planned.getInputsList()
+                        .equals(held.getFeeds(awaited.getFeed()).getInputsList());
     }
 
     private static boolean hasFinished(Feed feed, Resends.Awaited awaited) {
@@ -167,7 +173,8 @@ public final class ResendRules {
         find(dataset.getResends(), index)
                 .filter(awaited -> saysCaughtUp
                         || feed.getName().isEmpty()
-                        || (hasFinished(feed, awaited) && feed.getRun().getGeneration() == FeedRules.generation(dataset)))
+                        || (hasFinished(feed, awaited)
+                                && feed.getRun().getGeneration() == FeedRules.generation(dataset)))
                 .ifPresent(awaited -> dataset.getResendsBuilder()
                         .removeFeeds(dataset.getResends().getFeedsList().indexOf(awaited)));
     }

@@ -1,6 +1,5 @@
 package dev.tarn.protocol.rules;
 
-import dev.tarn.proto.Resends;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.ClusterState;
@@ -10,6 +9,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.Resends;
 import dev.tarn.proto.RunningRestore;
 import dev.tarn.proto.RunningRestore.Stage;
 import dev.tarn.protocol.ErrorCode;
@@ -228,7 +228,8 @@ public final class RestoreRules {
             List<Integer> rewound = named(dataset);
             rewound.forEach(
                     index -> dataset.getFeedsBuilder(index).setPaused(true).setRestoredPush(push.getId()));
-            restore.clearFeeds().clearResends()
+            restore.clearFeeds()
+                    .clearResends()
                     .clearHeldFeeds()
                     .addAllHeldFeeds(rewound)
                     .setRetiresBelow(rewound.isEmpty() ? 0 : push.getVersion());

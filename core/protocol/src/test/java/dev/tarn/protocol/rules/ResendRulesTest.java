@@ -61,7 +61,11 @@ class ResendRulesTest {
 
     @Test
     void aTopicIsAwaitedUnderTheBackupsGroupToo() {
-        restore(false, Feed.newBuilder().setName("group").build(), files(5), TOPIC.toBuilder().setName("former").build());
+        restore(
+                false,
+                Feed.newBuilder().setName("group").build(),
+                files(5),
+                TOPIC.toBuilder().setName("former").build());
 
         put(0, feed -> feed.clearName(), false);
 
@@ -127,10 +131,14 @@ class ResendRulesTest {
                 .toList();
         tarn.serve(
                 "a",
-                tarn.hold("a", "backup " + restores, 200 + restores, begin -> begin.setOfRestore(true)
-                        .setNow(Operator.NOTHING)
-                        .setRestoreId(restores)
-                        .addAllRestoredFeeds(planned)));
+                tarn.hold(
+                        "a",
+                        "backup " + restores,
+                        200 + restores,
+                        begin -> begin.setOfRestore(true)
+                                .setNow(Operator.NOTHING)
+                                .setRestoreId(restores)
+                                .addAllRestoredFeeds(planned)));
         tarn.edit("a", dataset -> dataset.clearRestore().getFeedsBuilderList().forEach(Feed.Builder::clearPaused));
     }
 

@@ -44,7 +44,8 @@ public final class StatusCommand extends Subcommand {
                         name,
                         status,
                         await(Overview.gather(client)).toJson().path("troubles"),
-                        WriteRefusals.ofPlainWrites(client.admin().state(), name).map(TarnException::getMessage));
+                        WriteRefusals.ofPlainWrites(client.admin().state(), name)
+                                .map(TarnException::getMessage));
             }
         }
     }

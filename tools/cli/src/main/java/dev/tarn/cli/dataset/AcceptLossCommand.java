@@ -2,7 +2,6 @@ package dev.tarn.cli.dataset;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.protocol.rules.ResendRules;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
@@ -12,6 +11,7 @@ import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ResendRules;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

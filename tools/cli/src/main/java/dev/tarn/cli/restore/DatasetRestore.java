@@ -3,7 +3,6 @@ package dev.tarn.cli.restore;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.cli.push.FilePush;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
@@ -15,6 +14,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.Inheritance;
@@ -68,7 +68,12 @@ final class DatasetRestore {
     }
 
     /** Restores one dataset, or all members of a group. It undoes a restore that fails. */
-    static Result run(TarnClient client, List<DatasetRestore> all, boolean confirmed, boolean separateKeys, Consumer<String> notes)
+    static Result run(
+            TarnClient client,
+            List<DatasetRestore> all,
+            boolean confirmed,
+            boolean separateKeys,
+            Consumer<String> notes)
             throws IOException {
         all.forEach(one -> RestoreRules.requireConfirmed(one.dataset, confirmed));
         List<RestoreJob.Part> parts = all.stream().map(DatasetRestore::carryIds).toList();

@@ -62,7 +62,8 @@ public final class RestoreCommand extends Subcommand {
 
     @Option(
             names = "--separate-keys",
-            description = "No other writer has the feeds' keys, so other writes needn't wait until the feeds have caught up.")
+            description =
+                    "No other writer has the feeds' keys, so other writes needn't wait until the feeds have caught up.")
     boolean separateKeys;
 
     @Override

@@ -2,7 +2,6 @@ package dev.tarn.cli.write;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.protocol.rules.ResendRules;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
@@ -14,6 +13,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.push.feed.FeedEpoch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ public final class FeedsCommand extends Subcommand {
     @Option(
             names = "--caught-up",
             paramLabel = "FEED",
-            description = "After a restore or a loss: the feed will send no old message again, so the dataset needn't wait for it.")
+            description =
+                    "After a restore or a loss: the feed will send no old message again, so the dataset needn't wait for it.")
     @Nullable
     String caughtUp;
 
@@ -69,7 +70,16 @@ public final class FeedsCommand extends Subcommand {
                 FeedEpoch.open(client.admin(), known, caughtUp, _ -> {}).reportCaughtUp(client.admin(), known);
             }
             Listing feeds = new Listing(
-                    "feeds", "name", "epoch", "run", "replay_from", "unfinished", "marks_lost", "awaited", "backlog", "behind_ms");
+                    "feeds",
+                    "name",
+                    "epoch",
+                    "run",
+                    "replay_from",
+                    "unfinished",
+                    "marks_lost",
+                    "awaited",
+                    "backlog",
+                    "behind_ms");
             Dataset dataset = await(client.admin().describe(name));
             for (Feed feed : dataset.getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
@@ -81,7 +91,7 @@ public final class FeedsCommand extends Subcommand {
                                     feed.hasRun() ? Long.valueOf(feed.getRun().getNumber()) : null)
                             .put("unfinished", feed.getUnfinished())
                             .put("marks_lost", feed.getTrust() == Feed.Trust.LOST)
-.put("behind", ResendRules.awaits(dataset, FeedRules.indexOf(dataset, feed.getName())));
+                            .put("awaited", ResendRules.awaits(dataset, FeedRules.indexOf(dataset, feed.getName())));
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
                     if (kafka != null) {
                         FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));

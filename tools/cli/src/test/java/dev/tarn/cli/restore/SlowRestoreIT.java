@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import dev.tarn.log.Topic;
-import com.google.protobuf.ByteString;
-import dev.tarn.proto.StreamRecord;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -191,7 +191,7 @@ class SlowRestoreIT {
                 .toByteArray();
 
         var appended = client.log().append(Topic.stream(await(client.admin().describe(name))), 0, delete);
-        assertThat(cluster.tarn("feeds", name).findValue("behind").asBoolean()).isTrue();
+        assertThat(cluster.tarn("feeds", name).findValue("awaited").asBoolean()).isTrue();
         assertThat(appended).isNotDone();
 
         cluster.tarn("feeds", name, "--caught-up", "hourly");

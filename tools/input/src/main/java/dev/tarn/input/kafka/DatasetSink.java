@@ -2,7 +2,6 @@ package dev.tarn.input.kafka;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.protocol.rules.ResendRules;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
@@ -17,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedMarks;
