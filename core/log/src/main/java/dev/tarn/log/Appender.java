@@ -60,7 +60,7 @@ final class Appender implements AutoCloseable {
     private final Attempts attempts;
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
-    private final @Nullable Pacer pacer;
+    private final @Nullable Pacers pacers;
     private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
@@ -85,23 +85,23 @@ final class Appender implements AutoCloseable {
 
     private boolean busy;
 
-    Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
-        this(lane, producers, pacer, null, false);
+    Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers, @Nullable Pacers pacers) {
+        this(lane, producers, pacers, null, false);
     }
 
     Appender(
             TrafficClass lane,
             Function<ProducerHooks, Producer<byte[], byte[]>> producers,
-            @Nullable Pacer pacer,
+            @Nullable Pacers pacers,
             @Nullable WriterClock clock,
             boolean halts) {
-        this(lane, producers, pacer, clock, halts, new KeySharing());
+        this(lane, producers, pacers, clock, halts, new KeySharing());
     }
 
     Appender(
             TrafficClass lane,
             Function<ProducerHooks, Producer<byte[], byte[]>> producers,
-            @Nullable Pacer pacer,
+            @Nullable Pacers pacers,
             @Nullable WriterClock clock,
             boolean halts,
             KeySharing sharing) {
@@ -112,7 +112,7 @@ final class Appender implements AutoCloseable {
         this.producers = producers;
         stalls = new StallWatch();
         deadlines = new Deadlines(lane);
-        this.pacer = pacer;
+        this.pacers = pacers;
         thread = LogThreads.daemon("tarn-log-append", lane, this::run);
         thread.start();
     }
@@ -216,6 +216,7 @@ final class Appender implements AutoCloseable {
     private void send(Queue<Append> line) {
         for (Append append = line.peek(); append != null; append = line.peek()) {
             boolean cancelled = append.isCancelled();
+            Pacer pacer = pacers == null ? null : pacers.of(producer, append.topic, append.partition);
             if (pacer != null && !pacer.hasRoom() && !append.expired() && !cancelled) {
                 return;
             }
@@ -226,7 +227,7 @@ final class Appender implements AutoCloseable {
                 waitingBytes.addAndGet(-append.bytes());
                 append.value = SENT;
                 stalls.sent(append.topic, append);
-                pace(append);
+                pace(append, pacer);
                 deadlines.watch(append);
             } else if (refusal instanceof TarnException known) {
                 refuse(append, known);
@@ -246,8 +247,7 @@ final class Appender implements AutoCloseable {
         }
     }
 
-    private void pace(Append append) {
-        Pacer pacing = pacer;
+    private static void pace(Append append, @Nullable Pacer pacing) {
         if (pacing != null) {
             long sentNanos = System.nanoTime();
             long bytes = append.bytes();
@@ -453,7 +453,7 @@ final class Appender implements AutoCloseable {
         /** A push that is slow, but gets on, may wait for any time. */
         boolean expired() {
             long waitedNanos = System.nanoTime() - arrivalNanos;
-            long stuckNanos = pacer == null ? waitedNanos : Math.min(waitedNanos, pacer.nanosSinceSave());
+            long stuckNanos = pacers == null ? waitedNanos : Math.min(waitedNanos, pacers.nanosSinceSave());
             return TimeUnit.NANOSECONDS.toMillis(stuckNanos) > lane.deliveryTimeoutMs;
         }
 

@@ -46,7 +46,7 @@ public final class KafkaLog implements Log {
     private final String region;
     private final LoadingCache<Topic, String> names;
     private final int bulkProducers;
-    private final Pacer pacer;
+    private final Pacers pacers = new Pacers();
     private final Map<Producing, Appender> appenders = new HashMap<>();
     private final Map<TrafficClass, List<SharedFetcher>> readers = new EnumMap<>(TrafficClass.class);
     private boolean closed;
@@ -70,7 +70,6 @@ public final class KafkaLog implements Log {
         sharing = parent == null ? new KeySharing() : parent.sharing;
         this.clients = clients;
         this.region = region;
-        pacer = new Pacer(Pacer.BACKLOG);
         int brokers = cluster.nodes(Role.LOG, region).size();
         int wanted = Math.min(FEWEST_BULK_CONNECTIONS, Runtime.getRuntime().availableProcessors());
         bulkProducers = brokers == 0 ? 1 : Math.max(1, wanted / brokers);
@@ -159,7 +158,7 @@ public final class KafkaLog implements Log {
                 unused -> new Appender(
                         lane,
                         hooks -> clients.producer(lane, hooks),
-                        paced ? pacer : null,
+                        paced ? pacers : null,
                         lane == TrafficClass.LIVE ? clock : null,
                         parent != null,
                         sharing));

@@ -3,7 +3,7 @@ package dev.tarn.log;
 import java.time.Duration;
 
 /**
- * Keeps no more of a push in flight than the log saves in a fixed time. The time is not learned from earlier delays, since
+ * Keeps no more of a push in flight than one leader saves in a fixed time. The time is not learned from earlier delays, since
  * a log that has become slower would then look like one that the push has filled. All pushers aim at the same delay, so they
  * need no coordination. See journal/bugs/H240-push-starves-on-a-slower-log.md. Thread-safe.
  */
@@ -16,12 +16,16 @@ final class Pacer {
     private static final double GAIN = 0.5;
 
     private final long backlogNanos;
-    private double windowBytes = FIRST_WINDOW_BYTES;
+    private final double minWindowBytes;
+    private double windowBytes;
     private long bytesInFlight;
     private long lastSaveNanos = System.nanoTime();
 
-    Pacer(Duration backlog) {
+    /** A push's leaders share the smallest window. A log of many has many pushers too, so each of those starts lower still. */
+    Pacer(Duration backlog, int leaders) {
         backlogNanos = backlog.toNanos();
+        minWindowBytes = MIN_WINDOW_BYTES / leaders;
+        windowBytes = Math.max(minWindowBytes, FIRST_WINDOW_BYTES / leaders / leaders);
     }
 
     synchronized boolean hasRoom() {
@@ -44,11 +48,11 @@ final class Pacer {
     synchronized void saved(long bytes, long delayNanos) {
         lastSaveNanos = System.nanoTime();
         // A small window bears up to twice the delay, so the largest pusher gives way first, and the shares even out.
-        double targetNanos = backlogNanos * (1 + Math.sqrt(MIN_WINDOW_BYTES / windowBytes));
+        double targetNanos = backlogNanos * (1 + Math.sqrt(minWindowBytes / windowBytes));
         double slack = 1 - delayNanos / targetNanos;
         // A window that isn't being used has proved nothing.
         if (slack < 0 || 2.0 * bytesInFlight >= windowBytes) {
-            windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes + GAIN * Math.max(-1, slack) * bytes);
+            windowBytes = Math.max(minWindowBytes, windowBytes + GAIN * Math.max(-1, slack) * bytes);
         }
         bytesInFlight -= bytes;
     }

@@ -135,8 +135,8 @@ class AppenderTest {
     void cancelledAppendsLeaveThePacerTheLineAndTheProducer() {
         MockProducer<byte[], byte[]> next =
                 new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
-        try (Appender appender = new Appender(
-                TrafficClass.BULK, unused -> producer.closed() ? next : producer, new Pacer(Pacer.BACKLOG))) {
+        try (Appender appender =
+                new Appender(TrafficClass.BULK, unused -> producer.closed() ? next : producer, new Pacers())) {
             CompletableFuture<?> fillsTheWindow = appender.append("deleted", 0, 0, new byte[16 << 20]);
             CompletableFuture<?> waits = appender.append("deleted", 0, 0, new byte[1]);
             await().atMost(PATIENCE).until(() -> !producer.history().isEmpty());
@@ -155,7 +155,7 @@ class AppenderTest {
     @Test
     void aPushsWholeWindowMayWaitForThePacer() {
         byte[] block = new byte[1 << 20];
-        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer, new Pacer(Pacer.BACKLOG))) {
+        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer, new Pacers())) {
             for (int i = 0; i < 256; i++) {
                 assertThat(appender.append("push", 0, 0, block)).isNotDone();
             }

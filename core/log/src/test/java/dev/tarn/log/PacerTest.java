@@ -24,7 +24,7 @@ class PacerTest {
 
     @Test
     void aLogThatHasBecomeSlowerStillGetsWholeBatches() {
-        Pacer pacer = new Pacer(Pacer.BACKLOG);
+        Pacer pacer = new Pacer(Pacer.BACKLOG, 1);
         pacer.sent(BLOCK_BYTES);
         pacer.saved(BLOCK_BYTES, 50_000_000);
         int blocks = 0;
@@ -68,7 +68,7 @@ class PacerTest {
     /** Pushers that never run out of blocks share one link, which sends in the order of arrival. */
     private static Run push(Duration backlog, int pushers, double bytesPerSecond, DoubleUnaryOperator roundTripAt) {
         List<Pacer> pacers =
-                Stream.generate(() -> new Pacer(backlog)).limit(pushers).toList();
+                Stream.generate(() -> new Pacer(backlog, 1)).limit(pushers).toList();
         Queue<Sent> inFlight = new PriorityQueue<>(Comparator.comparingDouble(Sent::savedAt));
         double linkFreeAt = 0;
         double longestQueue = 0;
