@@ -9,3 +9,65 @@ Written before any machine was borrowed. One machine holds 600 servers at most, 
 3. What does a batch-get of 100 keys of 15 KB cost there, over TLS, beside an echo with the same 91 messages?
 
 A pilot of 3 × 186 servers comes first. It shows whether 31 servers fit one machine, and what load its network carries.
+
+## The set-up
+
+The pool gives at most 2,048 cores, and its network slows down past 256 machines. So **the counts of servers and partitions are the full ones, and the bytes are not.**
+`trials/full-size/` has the scripts. They run [the drill](../docs/internals/fault-tests.md#the-drill) with TLS, and 30, 50 and 80 ms between the regions.
+
+| | Larkspur | This run |
+|---|--:|--:|
+| Servers | 3 × 1,500 | 3 × 1,500, with 31 on each machine of 8 cores |
+| Partitions | 7,500 | 7,500, and 2,000 more whose traffic is recorded |
+| Log nodes | 3 × 30 of 4 cores | 3 × 12 of 8 cores |
+| A read | 100 keys of 15 KB | The same, Zipf 0.8, from 207 clients that hold no values |
+| Keys read a second in a region | 4 million | 60,000 |
+| Updates a second | 150,000 | 4,500 |
+| A push | 30 TB | 18.4 GB, from 276 tasks on 69 machines |
+
+The 253 machines are virtual, and their traffic passes through tunnels that use their own cores. The most that one sent was 160 MB/s, in the pilot, and the limits below use that.
+Their hosts took 8% of the time on average, and half of it on the worst. The servers ran without the optimising compiler, so their CPU figures are too high. Each machine was sampled every 2 s.
+
+## The first table
+
+This is one run of commit `74d58fa6`, before any of this round's work on speed. Times are in seconds from the phase's start. The shares are of all cores of the machines in the second column, until 90% had finished.
+"Computing" is Tarn's processes, with their system calls. "Sending" is the tunnels and the rest of the kernel.
+
+| Phase | Machines | Limit, and how it is counted | Half | 90% | Last | Computing | Sending | Disk | Taken by the host | Waiting, and for what | Why the last were last |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| 4,500 servers start | Servers | 22: the 5.7 s of CPU that each uses | 34 | 37 | 39 | 61% | 2% | 0% | 2% | 33%, for the log's first start | More work: one machine held 32 of the 40 relays |
+| A push begins | Log | 0.3: two commits | 8.8 | 9.2 | 9.2 | 47% | 10% | 0% | 6% | 37%, for a cut and a topic of 7,500 partitions | No tail |
+| It is written, with no other load | Log | 16: each log node sends 2.6 GB | 56 | 58 | 61 | 28% | 11% | 1% | 7% | 53%, for the slowest leader, and five deposals | No tail: every task waits for the same leader |
+| It is loaded | Servers | 7: each machine takes in 1.15 GB | 55 | 58 | 64 | 35% | 7% | 0% | 5% | 52%, for the log | Waiting for the last task |
+| It is swapped in, from its seal | Servers | 0.3: two commits | 4.7 | 4.8 | 4.8 | 29% | 5% | 1% | 4% | 61%, for the slowest region to be ready | No tail |
+| **A push beside reads and the stream** | Log | 17 | 90 | 92 | **Never** | 39% | 14% | 2% | 9% | 36%, for the slowest leader, and ten deposals | A fault: [S1680](bugs/S1680-leader-forgets-a-copy-that-it-asked-to-add.md) halted six partitions |
+| A tenth of two regions is rebuilt | Servers | 40: the wait of 30 s, and 1.6 GB into a machine | 52 | 60 | 87 or more | 38% | 11% | 0% | 7% | 43%, for that wait and for admission | Slower machines: hosts took 37 to 40% of the last two |
+| After a region and a zone die, lag is under 3 s | Servers | 3: Kafka's timeout | 13 | 21 | Over 50 | 35% | 10% | 0% | 5% | 49%, a third of it on the dead machines | Slower machines: 10 of the last 18 were on two that lost 43% |
+
+| One read of 100 keys, ms | Typical | Slowest 1% | An echo beside it: typical | Slowest 1% | Inside a server: typical | Slowest 1% | Failed |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Steady, seconds 10 to 20 | 43 | 293 | 41 | 350 | Under 0.25 | Under 2.5 | 0, but 23 in the 10 s before |
+| The push's worst 10 s | 126 | 3,768 | 72 | 371 | Under 0.25 | Under 20 | 59 |
+| The first 10 s of the loss | 926 | Failed | 90 | 494 | Under 0.25 | Under 5, later on | 4,350 of 18,000 |
+
+A read's limit is 12 ms here: 1.5 MB at 160 MB/s, and a round trip of 2 ms. In calm Tarn is level with the echo, and over 99% of a read's time is outside the servers. **So these machines can't judge 5 ms, or the CPU of a key.**
+[One server at its full share](wide-benchmarks.md) does that.
+
+No answer was wrong, and the recorded dataset kept all eight promises. But 9,856 reads and 10,377 writes failed, so the drill failed. The conductor was still waiting for the push, and left no findings.
+
+## What it says to do
+
+The machines mostly waited, so the cures are in how they coordinate.
+
+| Find | Evidence | State |
+|---|---|---|
+| The log elected a copy that lacked saved records | Six partitions | Fixed: S1680 |
+| A push buried its slowest leader | Copies dropped out of sync over 40,000 times, and saves took 13 s | Fixed: [H1681](bugs/H1681-push-buries-the-slowest-leader.md) |
+| Clients refused their own reads after the loss | Servers shed 175 of 158,000 messages a second, and a quarter of the reads failed | See the second table |
+| Every connection's certificate was parsed every second | 5% of a core in a generator, up to 8% on a log node | Fixed |
+| Kafka's producer walks all 7,500 partitions whenever it wakes | A third to a half of a core, for 65 writes a second | Open |
+| The controller plans all partitions again at every tick | 42% of a core with nothing to do | See the second table |
+| A server walks all placements, and saves the whole state, at each change | A quarter of its main thread | Open |
+| Beginning a push takes 9 s, and a swap 5 s | Thirty and sixteen times their limits | Open. Beside a push of hours, neither matters |
+
+The pilot had none of the first three. It lost no read or write, and took 38 s for a push of 3 GB under load.
