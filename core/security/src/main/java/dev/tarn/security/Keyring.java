@@ -1,5 +1,8 @@
 package dev.tarn.security;
 
+import com.google.common.collect.Comparators;
+import java.util.Collections;
+import java.time.Instant;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tarn.protocol.ErrorCode;
@@ -49,6 +52,12 @@ public final class Keyring {
     private final SecurityFolder folder;
     private final Map<SSLEngine, Consumer<SSLEngine>> watched =
             new MapMaker().weakKeys().makeMap();
+    /** Of the watched. Judging all of 2,000 connections took a server's core for 3 ms in each second. */
+    private final Set<SSLEngine> unjudged =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    /** Until then, and while the keys stay the same, each certificate that was accepted still counts. */
+    private Instant judgedUntil = Instant.MAX;
+
     private volatile Keys keys;
     private volatile long usersChangedMs;
     private String loadedText = "";
@@ -95,10 +104,12 @@ public final class Keyring {
     /** Calls {@code close} once the peer no longer counts. If that refers to the engine, call {@link #forget} too. */
     public void watch(SSLEngine engine, Consumer<SSLEngine> close) {
         watched.put(engine, close);
+        unjudged.add(engine);
     }
 
     public void forget(SSLEngine engine) {
         watched.remove(engine);
+        unjudged.remove(engine);
     }
 
     /** The keys after another look at the files, if the list of users has changed. For a password that may be newer than them. */
@@ -122,8 +133,12 @@ public final class Keyring {
             lastProblem = e.toString();
         }
         // First, so that a peer with a newer certificate at hand reconnects rather than being refused.
+        if (!latest.equals(keys) || judgedUntil.isBefore(Instant.now())) {
+            unjudged.addAll(watched.keySet());
+            judgedUntil = Instant.MAX;
+        }
         boolean sparesCalls = PRESUMING_ROLES.contains(ownFile()) && !REQUIRING_ROLES.contains(ownFile());
-        for (SSLEngine engine : watched.keySet()) {
+        for (SSLEngine engine : unjudged) {
             if (!sparesCalls || !engine.getUseClientMode()) {
                 closeUnlessAccepted(engine, latest);
             }
@@ -134,10 +149,15 @@ public final class Keyring {
 
     private void closeUnlessAccepted(SSLEngine engine, Keys latest) {
         try {
-            if (latest.holderOf((X509Certificate) engine.getSession().getPeerCertificates()[0])
-                    .isEmpty()) {
+            X509Certificate peer = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+            // First, so that an authority that expires in between is not overlooked.
+            Instant nextExpiry = latest.nextExpiry(peer);
+            if (latest.holderOf(peer).isEmpty()) {
                 Optional.ofNullable(watched.remove(engine)).ifPresent(close -> close.accept(engine));
+            } else {
+                judgedUntil = Comparators.min(judgedUntil, nextExpiry);
             }
+            unjudged.remove(engine);
         } catch (SSLPeerUnverifiedException stillShakingHands) {
             // The handshake checks for itself.
         } catch (RuntimeException e) {

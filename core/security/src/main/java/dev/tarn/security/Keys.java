@@ -1,5 +1,6 @@
 package dev.tarn.security;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -83,6 +84,14 @@ public final class Keys {
         return trusted && !hasExpired(peer)
                 ? access.withSubject(peer.getSubjectX500Principal().getName())
                 : Optional.empty();
+    }
+
+    /** When {@link #holderOf} may next change its answer for the certificate. */
+    Instant nextExpiry(X509Certificate peer) {
+        return authorities.stream()
+                .filter(authority -> !hasExpired(authority))
+                .map(authority -> authority.getNotAfter().toInstant())
+                .reduce(peer.getNotAfter().toInstant(), Comparators::min);
     }
 
     static boolean hasExpired(X509Certificate certificate) {
