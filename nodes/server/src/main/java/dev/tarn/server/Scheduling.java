@@ -75,7 +75,16 @@ public final class Scheduling {
         }
     }
 
+    /** From now on this thread takes the core from any other of the server's as it wakes. */
+    static void cutInOnWaking() {
+        apply(ThreadRank.READS, SHARED_CORE_SLICE_NANOS, THIS_THREAD);
+    }
+
     static void apply(ThreadRank rank, int thread) {
+        apply(rank, sliceNanos(rank), thread);
+    }
+
+    private static void apply(ThreadRank rank, long sliceNanos, int thread) {
         if (SET_ATTRIBUTES == null) {
             return;
         }
@@ -84,7 +93,7 @@ public final class Scheduling {
             if (syscall(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTES_BYTES) != 0) {
                 return;
             }
-            attributes.set(JAVA_LONG, SLICE_AT, sliceNanos(rank));
+            attributes.set(JAVA_LONG, SLICE_AT, sliceNanos);
             if (rank != ThreadRank.READS) {
                 attributes.set(JAVA_INT, POLICY_AT, SCHED_BATCH);
                 attributes.set(JAVA_INT, NICE_AT, Math.max(LIVE_NICE, attributes.get(JAVA_INT, NICE_AT)));

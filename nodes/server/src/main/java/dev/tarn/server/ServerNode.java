@@ -71,7 +71,7 @@ public final class ServerNode implements RunningNode {
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS
-                ? gets -> Rests.between(gets, reads::hasQueueAtDisk)
+                ? gets -> Rests.between(CoreAlarm.between(gets), reads::hasQueueAtDisk)
                 : UnaryOperator.identity();
         if (REHEARSES) {
             Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(

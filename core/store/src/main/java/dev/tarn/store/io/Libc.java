@@ -1,5 +1,6 @@
 package dev.tarn.store.io;
 
+import java.lang.ref.Reference;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -50,6 +51,10 @@ public final class Libc {
     private static final int FCNTL = ARM ? 25 : 72;
     private static final int VMSPLICE = ARM ? 75 : 278;
     private static final int SPLICE = ARM ? 76 : 275;
+    private static final int READ = ARM ? 63 : 0;
+    private static final int TIMERFD_CREATE = ARM ? 85 : 283;
+    private static final int TIMERFD_SETTIME = ARM ? 86 : 286;
+    private static final int CLOCK_MONOTONIC = 1;
     private static final int F_SETPIPE_SZ = 1031;
     private static final int SPLICE_F_NONBLOCK = 2;
     private static final int AT_FDCWD = -100;
@@ -97,6 +102,22 @@ public final class Libc {
         }
     }
 
+    public static int createTimer() {
+        return (int) syscall(TIMERFD_CREATE, CLOCK_MONOTONIC, O_CLOEXEC, 0, 0, 0);
+    }
+
+    /** @param setting a {@code struct itimerspec} */
+    public static void setTimer(int timer, MemorySegment setting) {
+        syscall(TIMERFD_SETTIME, timer, 0, setting.address(), 0, 0);
+        Reference.reachabilityFence(setting);
+    }
+
+    /** Blocks until the timer is due, or a signal comes. */
+    public static void awaitTimer(int timer, MemorySegment count) {
+        syscall(READ, timer, count.address(), Long.BYTES, 0, 0);
+        Reference.reachabilityFence(count);
+    }
+
     /** Zeroed pages that are this process's alone. */
     static long map(long bytes) {
         return syscall(MMAP, 0, bytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0);
@@ -138,7 +159,7 @@ public final class Libc {
         }
     }
 
-    static void close(int descriptor) {
+    public static void close(int descriptor) {
         syscall(CLOSE, descriptor, 0, 0, 0, 0);
     }
 

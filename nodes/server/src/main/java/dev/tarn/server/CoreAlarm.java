@@ -1,0 +1,134 @@
+package dev.tarn.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.tarn.net.Turns;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.store.io.Libc;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Gets a busy read thread its core back. Linux now and then hands the core to a thread of lower rank, and chooses again only at its
+ * next tick, 4 ms later, or when a thread wakes. So the read thread keeps putting an alarm off. If it stops doing that, the alarm
+ * wakes a thread that does nothing else. Each network thread has its own instance. See journal/core-alarm.md.
+ */
+final class CoreAlarm {
+    /** Setting the alarm costs about 10 µs in a virtual machine. */
+    private static final long PUT_OFF_EVERY_NANOS = 600_000;
+
+    private static final long ALARM_NANOS = 1_200_000;
+
+    /** The kernel may choose a thread of lower rank again. */
+    private static final int RINGS = 4;
+
+    private static final long RING_EVERY_NANOS = 400_000;
+
+    /** With fewer gets the thread pauses so often that most alarms would be false. */
+    private static final int FEWEST_GETS_PER_WINDOW = 400;
+
+    private static final long WINDOW_NANOS = 100_000_000;
+
+    /** How a thread is woken later. */
+    interface Timer {
+        void ringIn(long nanos);
+    }
+
+    private final Timer timer;
+    private volatile long putOffNanos;
+    private long windowStartNanos;
+    private int gets;
+    private boolean busy;
+
+    CoreAlarm(Timer timer, long nowNanos) {
+        this.timer = timer;
+        windowStartNanos = nowNanos;
+        putOffNanos = nowNanos;
+    }
+
+    void onGet(long nowNanos) {
+        gets++;
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            busy = gets * WINDOW_NANOS >= FEWEST_GETS_PER_WINDOW * (nowNanos - windowStartNanos);
+            gets = 0;
+            windowStartNanos = nowNanos;
+        }
+        if (busy && nowNanos - putOffNanos >= PUT_OFF_EVERY_NANOS) {
+            putOffNanos = nowNanos;
+            timer.ringIn(ALARM_NANOS);
+        }
+    }
+
+    static GetService between(GetService reads) {
+        FastThreadLocal<Ringer> ofThread = new FastThreadLocal<>() {
+            @Override
+            protected Ringer initialValue() {
+                return new Ringer();
+            }
+
+            @Override
+            protected void onRemoval(Ringer ringer) {
+                ringer.stop();
+            }
+        };
+        return new GetService() {
+            @Override
+            public void serve(ByteBuf request, Exchange exchange) {
+                ofThread.get().alarm.onGet(Turns.ofThisThread().nowNanos());
+                reads.serve(request, exchange);
+            }
+
+            @Override
+            public void flush() {
+                reads.flush();
+            }
+        };
+    }
+
+    /** The kernel's timer, and the thread that waits for it. Where there is no such timer, nothing rings. */
+    private static final class Ringer implements Timer {
+        final CoreAlarm alarm = new CoreAlarm(this, System.nanoTime());
+
+        private final int descriptor = Libc.createTimer();
+        /** A period and a delay, each in seconds and nanoseconds. */
+        private final MemorySegment setting = Arena.ofAuto().allocate(JAVA_LONG, 4);
+
+        private volatile boolean stopped;
+
+        Ringer() {
+            if (descriptor >= 0) {
+                Thread.ofPlatform().daemon().name("tarn-alarm").start(this::ring);
+            }
+        }
+
+        @Override
+        public void ringIn(long nanos) {
+            setting.setAtIndex(JAVA_LONG, 3, nanos);
+            Libc.setTimer(descriptor, setting);
+        }
+
+        private void ring() {
+            Scheduling.cutInOnWaking();
+            MemorySegment count = Arena.ofAuto().allocate(JAVA_LONG);
+            while (!stopped) {
+                Libc.awaitTimer(descriptor, count);
+                long silentSinceNanos = alarm.putOffNanos;
+                for (int ring = 1; ring < RINGS && alarm.putOffNanos == silentSinceNanos; ring++) {
+                    LockSupport.parkNanos(RING_EVERY_NANOS);
+                }
+            }
+            synchronized (this) {
+                Libc.close(descriptor);
+            }
+        }
+
+        /** The lock keeps the descriptor open until it has been used for the last time. */
+        synchronized void stop() {
+            stopped = true;
+            ringIn(1);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.protocol.get.GetService;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class CoreAlarmTest {
+    private final List<Long> dueNanos = new ArrayList<>();
+    private final CoreAlarm alarm = new CoreAlarm(this::set, 0);
+    private long nowNanos;
+
+    private void set(long delayNanos) {
+        dueNanos.add(nowNanos + delayNanos);
+    }
+
+    private void getsForASecond(long gapNanos, Runnable afterEach) {
+        for (long end = nowNanos + 1_000_000_000; nowNanos < end; ) {
+            nowNanos += gapNanos;
+            alarm.onGet(nowNanos);
+            afterEach.run();
+        }
+    }
+
+    @Test
+    void theAlarmIsAlwaysJustAheadOfABusyThread() {
+        getsForASecond(100_000, () -> {});
+        dueNanos.subList(0, dueNanos.size() - 1).clear();
+        getsForASecond(100_000, () -> assertThat(dueNanos.getLast() - nowNanos).isBetween(500_000L, 1_500_000L));
+        assertThat(dueNanos).hasSizeLessThan(2000);
+    }
+
+    @Test
+    void aThreadThatHasCalmedDownSetsNone() {
+        getsForASecond(100_000, () -> {});
+        getsForASecond(2_000_000, () -> {});
+        dueNanos.clear();
+        getsForASecond(2_000_000, () -> {});
+        assertThat(dueNanos).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itsThreadEndsWithTheReadThread() throws InterruptedException {
+        Set<Thread> before = alarmThreads();
+        Set<Thread> started = new HashSet<>();
+        GetService gets = CoreAlarm.between((_, _) -> started.addAll(alarmThreads()));
+        Thread reader = new FastThreadLocalThread(() -> gets.serve(Unpooled.EMPTY_BUFFER, null));
+        reader.start();
+        reader.join();
+        started.removeAll(before);
+        assertThat(started).hasSize(1);
+        await().until(() -> started.stream().noneMatch(Thread::isAlive));
+    }
+
+    private static Set<Thread> alarmThreads() {
+        Set<Thread> all = new HashSet<>(Thread.getAllStackTraces().keySet());
+        all.removeIf(thread -> !thread.getName().equals("tarn-alarm"));
+        return all;
+    }
+}
