@@ -36,6 +36,9 @@ final class ServedConnection extends FrameReader {
 
     private static final int MOST_MS_TO_LEAVE = 20;
 
+    /** One read of the socket can bring thousands, and the later ones have waited for the earlier. */
+    private static final int GETS_PER_LOOK_AT_CLOCK = 8;
+
     private static final AtomicIntegerFieldUpdater<ServedConnection> UNANSWERED =
             AtomicIntegerFieldUpdater.newUpdater(ServedConnection.class, "unanswered");
 
@@ -53,6 +56,7 @@ final class ServedConnection extends FrameReader {
     private volatile long lastUsedNanos = System.nanoTime();
     private LoopQueue queue;
     private long arrivalNanos;
+    private int getsSeen;
     private boolean greeted;
     private boolean isOldProgram;
     private boolean reading;
@@ -126,6 +130,9 @@ final class ServedConnection extends FrameReader {
                 case Frames.GET -> {
                     if (!placed) {
                         move.onGet();
+                    }
+                    if (++getsSeen % GETS_PER_LOOK_AT_CLOCK == 0) {
+                        arrivalNanos = System.nanoTime();
                     }
                     Turns turns = Turns.ofThisThread();
                     turns.onGet(scratch().loop, arrivalNanos);
