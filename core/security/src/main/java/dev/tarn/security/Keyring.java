@@ -1,8 +1,6 @@
 package dev.tarn.security;
 
 import com.google.common.collect.Comparators;
-import java.util.Collections;
-import java.time.Instant;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tarn.protocol.ErrorCode;
@@ -14,6 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -62,11 +63,11 @@ final class CoreAlarm {
         }
     }
 
-    static GetService between(GetService reads) {
+    static GetService between(GetService reads, ThreadFactory threads) {
         FastThreadLocal<Ringer> ofThread = new FastThreadLocal<>() {
             @Override
             protected Ringer initialValue() {
-                return new Ringer();
+                return new Ringer(threads);
             }
 
             @Override
@@ -90,7 +91,7 @@ final class CoreAlarm {
 
     /** The kernel's timer, and the thread that waits for it. Where there is no such timer, nothing rings. */
     private static final class Ringer implements Timer {
-        final CoreAlarm alarm = new CoreAlarm(this, System.nanoTime());
+        final CoreAlarm alarm = new CoreAlarm(this, Turns.ofThisThread().nowNanos());
 
         private final int descriptor = Libc.createTimer();
         /** A period and a delay, each in seconds and nanoseconds. */
@@ -98,9 +99,9 @@ final class CoreAlarm {
 
         private volatile boolean stopped;
 
-        Ringer() {
+        Ringer(ThreadFactory threads) {
             if (descriptor >= 0) {
-                Thread.ofPlatform().daemon().name("tarn-alarm").start(this::ring);
+                threads.newThread(this::ring).start();
             }
         }
 

@@ -20,6 +20,7 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -71,7 +72,8 @@ public final class ServerNode implements RunningNode {
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS
-                ? gets -> Rests.between(CoreAlarm.between(gets), reads::hasQueueAtDisk)
+                ? gets -> Rests.between(
+                        CoreAlarm.between(gets, new DefaultThreadFactory("tarn-alarm", true)), reads::hasQueueAtDisk)
                 : UnaryOperator.identity();
         if (REHEARSES) {
             Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(

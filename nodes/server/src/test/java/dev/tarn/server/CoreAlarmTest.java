@@ -1,15 +1,13 @@
 package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tarn.protocol.get.GetService;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -51,20 +49,15 @@ class CoreAlarmTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void itsThreadEndsWithTheReadThread() throws InterruptedException {
-        Set<Thread> before = alarmThreads();
-        Set<Thread> started = new HashSet<>();
-        GetService gets = CoreAlarm.between((_, _) -> started.addAll(alarmThreads()));
+        List<Thread> started = new ArrayList<>();
+        GetService gets = CoreAlarm.between((_, _) -> {}, task -> {
+            started.add(Thread.ofPlatform().daemon().unstarted(task));
+            return started.getLast();
+        });
         Thread reader = new FastThreadLocalThread(() -> gets.serve(Unpooled.EMPTY_BUFFER, null));
         reader.start();
         reader.join();
-        started.removeAll(before);
         assertThat(started).hasSize(1);
-        await().until(() -> started.stream().noneMatch(Thread::isAlive));
-    }
-
-    private static Set<Thread> alarmThreads() {
-        Set<Thread> all = new HashSet<>(Thread.getAllStackTraces().keySet());
-        all.removeIf(thread -> !thread.getName().equals("tarn-alarm"));
-        return all;
+        assertThat(started.getFirst().join(Duration.ofMinutes(1))).isTrue();
     }
 }
