@@ -189,8 +189,13 @@ public final class NettyLanes implements AutoCloseable {
 
         @Override
         public Timer schedule(long delayMs, Runnable task) {
+            return scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+        }
+
+        @Override
+        public Timer scheduleNanos(long delayNanos, Runnable task) {
             try {
-                Future<?> scheduled = loop.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+                Future<?> scheduled = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
                 return () -> scheduled.cancel(false);
             } catch (RejectedExecutionException closed) {
                 return () -> {};

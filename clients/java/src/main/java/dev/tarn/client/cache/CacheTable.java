@@ -29,7 +29,7 @@ public final class CacheTable {
     }
 
     private final long maxBytes;
-    private volatile Slots slots = new Slots(8 * BUCKET);
+    private volatile Slots slots = new Slots(64 * BUCKET);
     private long bytes;
     private int count;
     private int hand;

@@ -13,6 +13,7 @@ public final class DatasetLoad {
     private final RecentPrefixes recent = new RecentPrefixes();
     private final Tenant popular;
     private final Tenant others;
+    private volatile int servers;
     private volatile int slices;
     private volatile long valueBytes = 1024;
 
@@ -25,7 +26,13 @@ public final class DatasetLoad {
     public void setServers(int servers, int replicas) {
         // More than one slice's servers, since a hot slice says nothing of the others.
         common.needWitnesses(Math.max(States.FEWEST_REPLICAS, Math.min(servers, replicas + 1)));
+        this.servers = servers;
         slices = servers / Math.max(1, replicas);
+    }
+
+    /** 0 while that is unknown. */
+    public int servers() {
+        return servers;
     }
 
     /** About how many groups of servers share the dataset's partitions. */

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class RetryBudget {
     private static final double SHARE = 0.12;
+    private static final double HEDGE_COST = 2;
     /** What is above this fades. */
     private static final double RESERVE = 15;
 
@@ -30,14 +31,19 @@ public final class RetryBudget {
         firstCalls.add(calls);
     }
 
-    /** For a hedge, or a part that was shed. */
+    /** It costs more than other calls, since the first may yet be served too. */
+    public boolean mayHedge(long nowMs) {
+        return spend(HEDGE_COST, LAST_RESORTS, nowMs);
+    }
+
+    /** For a part that was shed. */
     public boolean mayRepeat(long nowMs) {
-        return spend(LAST_RESORTS, nowMs);
+        return spend(1, LAST_RESORTS, nowMs);
     }
 
     /** For a call after a failure. One to a replica that should be well goes out whatever this says, or reads would fail needlessly. */
     public boolean mayFailOver(long nowMs) {
-        return spend(0, nowMs);
+        return spend(1, 0, nowMs);
     }
 
     /** A part that was shed has been answered after all, so its retry was no waste. */
@@ -45,10 +51,10 @@ public final class RetryBudget {
         balance++;
     }
 
-    private synchronized boolean spend(double kept, long nowMs) {
+    private synchronized boolean spend(double cost, double kept, long nowMs) {
         settle(nowMs);
-        boolean enough = balance >= kept + 1;
-        balance -= enough ? 1 : 0;
+        boolean enough = balance >= kept + cost;
+        balance -= enough ? cost : 0;
         return enough;
     }
 

@@ -1,9 +1,11 @@
 package dev.tarn.client.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tarn.client.cache.CacheUse;
 import dev.tarn.client.cache.PopularKeys;
+import dev.tarn.client.route.Rank;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Router;
 import dev.tarn.protocol.ErrorCode;
@@ -43,6 +45,7 @@ final class BatchGet {
     private VersionRead read;
     private long startMs = NEVER;
     private boolean sessionAhead;
+    private boolean earned;
 
     BatchGet(
             ReadRequest<?> request,
@@ -109,7 +112,8 @@ final class BatchGet {
     }
 
     /** The parts to send now. Throws when the request has failed. */
-    List<Part> next(Route latest, long nowMs) {
+    List<Part> next(Route latest, long nowNanos) {
+        long nowMs = Read.toMillis(nowNanos);
         if (latest != route) {
             route = latest;
             read.startOver();
@@ -124,10 +128,10 @@ final class BatchGet {
         if (nowMs >= recovery.resumeAtMs()) {
             resume(nowMs);
         }
-        List<Part> parts = plan(nowMs);
+        List<Part> parts = plan(nowNanos);
         while (read.isStuckOnVersion() && version.fallBack(route)) {
             followVersion(nowMs);
-            parts = plan(nowMs);
+            parts = plan(nowNanos);
         }
         if (read.isStuck()) {
             recovery.pause(nowMs);
@@ -135,25 +139,33 @@ final class BatchGet {
         return parts;
     }
 
-    private List<Part> plan(long nowMs) {
+    private List<Part> plan(long nowNanos) {
         if (recovery.isKeptBack() || !read.hasUnsent()) {
             return List.of();
         }
-        replicas.at(route, recovery.priority(nowMs), nowMs);
-        boolean troubled = route.load().common.anyKnown(nowMs);
-        if (troubled && read.dependsOn(route, replicas, replica -> replica.isStalled(nowMs))) {
-            recovery.pauseWhole(nowMs + replicas.longestSilenceMs / 3, nowMs);
-            return List.of();
+        long nowMs = Read.toMillis(nowNanos);
+        List<Part> proposed = read.propose(route, replicas.at(route, recovery.priority(nowMs), nowMs));
+        boolean refused = false;
+        for (Part part : proposed) {
+            if (part.place != Rank.FAILING && part.replica.isStalled(nowMs)) {
+                recovery.pauseWhole(nowMs + replicas.longestSilenceMs / 3, nowMs);
+                return List.of();
+            }
+            refused |= part.place != Rank.FAILING && replicas.wouldRefuse(part.replica);
         }
         // One refused part would waste the work on all the others.
-        if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !recovery.payForRetries(nowMs)) {
+        if (refused || !recovery.payForRetries(nowMs)) {
             recovery.keepBack(nowMs);
             return List.of();
         }
-        List<Part> parts = read.plan(route, replicas, recovery, nowMs);
+        if (!earned) {
+            earned = true;
+            recovery.tenant().retries.earn(proposed.size());
+        }
+        List<Part> parts = read.send(proposed, route, recovery, nowNanos);
         // Again for keys that went to a server that is down, since those don't wait.
         while (read.hasUnsent()) {
-            parts.addAll(read.plan(route, replicas, recovery, nowMs));
+            parts.addAll(read.send(read.propose(route, replicas), route, recovery, nowNanos));
         }
         return parts;
     }
@@ -176,16 +188,20 @@ final class BatchGet {
     }
 
     /** When {@link #onTimer} is next needed. */
-    long wakeAtMs() {
-        return Math.min(Math.min(deadlineMs, recovery.resumeAtMs()), read.firstDueMs);
+    long wakeAtNanos() {
+        return Math.min(
+                MILLISECONDS.toNanos(Math.min(deadlineMs, recovery.resumeAtMs())), read.stragglers.firstDueNanos());
     }
 
-    void onTimer(long nowMs) {
+    void onTimer(long nowNanos) {
+        long nowMs = Read.toMillis(nowNanos);
         replicas.at(route, recovery.priority(nowMs), nowMs);
-        read.forEachOverdue(nowMs, part -> recovery.onOverdue(read, part, route, replicas, nowMs));
+        read.stragglers.forEachOverdue(nowNanos, part -> recovery.onOverdue(read, part, route, replicas, nowNanos));
     }
 
-    void onReply(VersionRead origin, Part part, GetReply received, long nowMs) {
+    void onReply(VersionRead origin, Part part, GetReply received, long nowNanos) {
+        long nowMs = Read.toMillis(nowNanos);
+        origin.stragglers.onHeard(nowNanos);
         GetReply reply = version.interpret(received, batch);
         if (part.sentMs - reply.lagMs() > startMs && version.lacksTheSession(origin.version(), reply)) {
             throw new TarnException(

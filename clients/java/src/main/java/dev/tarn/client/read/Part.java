@@ -1,10 +1,11 @@
 package dev.tarn.client.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Rank;
 import dev.tarn.protocol.get.GetReply;
-import java.util.Arrays;
 
 /** The {@link PartitionGroups groups} of a batch-get that go to one server in one call. */
 final class Part {
@@ -12,23 +13,30 @@ final class Part {
     private static final long BEARABLE_LAG_MS = 9000;
 
     /** A part's allowance for its size. */
-    static final int KEYS_PER_MS = 100;
+    private static final long KEY_NANOS = 5_000;
 
     final KnownReplica replica;
     /** The {@link Rank#place} that the replica had as it was chosen. */
     final int place;
 
     final int priority;
-    int[] groups;
+    final int[] groups;
     int size;
     /** In all its groups. */
     int keys;
 
     long sentMs;
+    long sentNanos;
+    /** The parts that were sent together, with this one. */
+    int siblings;
     /** How long the server may wait to catch up. */
     int waitMs;
-    /** When to look again at why there is no answer. */
-    long dueMs;
+    /** How long a call to its region takes. */
+    long usualNanos;
+    /** When its answer should have come. See {@link Stragglers}. */
+    long expectedNanos;
+
+    boolean overdue;
     /** Its keys no longer wait for it, though its answer still counts. */
     boolean released;
 
@@ -41,11 +49,11 @@ final class Part {
     /** Whether it may have to wait for a handshake. */
     boolean connecting;
 
-    Part(KnownReplica replica, int place, int priority, int expectedGroups) {
+    Part(KnownReplica replica, int place, int priority, int groupCount) {
         this.place = place;
         this.priority = priority;
         this.replica = replica;
-        groups = new int[expectedGroups];
+        groups = new int[groupCount];
     }
 
     static boolean isStale(GetReply reply) {
@@ -66,15 +74,26 @@ final class Part {
         return replica.peer();
     }
 
+    void onSent(int parts, long graceNanos, long nowNanos) {
+        siblings = parts;
+        sentNanos = nowNanos;
+        sentMs = Read.toMillis(nowNanos);
+        usualNanos = peer().latency.usualNanos();
+        expectedNanos = nowNanos + usualNanos + graceNanos + MILLISECONDS.toNanos(waitMs) + keys * KEY_NANOS;
+    }
+
     /** Looks again once it is half as old again. */
-    void waitOn(long nowMs) {
-        dueMs = nowMs + Math.max(1, (nowMs - sentMs) / 2);
+    void waitOn(long nowNanos) {
+        expectedNanos = nowNanos + (nowNanos - sentNanos) / 2;
+        usualNanos = 0;
+    }
+
+    boolean isFull() {
+        return size == groups.length;
     }
 
     void add(int group, int groupKeys) {
-        if (size == groups.length) {
-            groups = Arrays.copyOf(groups, 2 * size);
-        }
+
         groups[size++] = group;
         keys += groupKeys;
     }

@@ -1,7 +1,6 @@
 package dev.tarn.client.read;
 
 import dev.tarn.client.overload.FlowWindow;
-import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
 import dev.tarn.protocol.TarnException;
@@ -46,7 +45,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
     private boolean ended;
     private HotKeys.@Nullable Flight led;
     private Loop.@Nullable Timer timer;
-    private long timerAtMs = Long.MAX_VALUE;
+    private long timerAtNanos = Long.MAX_VALUE;
 
     Read(Reader reader, ReadLane owner, ReadRequest<?> request, BatchGet get) {
         this.reader = reader;
@@ -77,7 +76,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
     @Override
     public void admit(long nowMs) {
         roomBytes = bytes;
-        advance(nowMs);
+        advance(lane.nowNanos());
     }
 
     @Override
@@ -86,15 +85,16 @@ final class Read implements Runnable, FlowWindow.Applicant {
     }
 
     /** Does what follows from the latest event. */
-    private void advance(long nowMs) {
+    private void advance(long nowNanos) {
         try {
-            step(nowMs);
+            step(nowNanos);
         } catch (RuntimeException | Error e) {
-            fail(e, nowMs);
+            fail(e, toMillis(nowNanos));
         }
     }
 
-    private void step(long nowMs) {
+    private void step(long nowNanos) {
+        long nowMs = toMillis(nowNanos);
         if (get.read().complete()) {
             finish(nowMs);
             return;
@@ -112,13 +112,13 @@ final class Read implements Runnable, FlowWindow.Applicant {
             reader.restart(request);
             return;
         }
-        List<Part> parts = get.next(latest, nowMs);
+        List<Part> parts = get.next(latest, nowNanos);
         if (get.read().complete()) {
             // It has settled for a stale answer, or moved to a version of which the cache has every key.
             finish(nowMs);
             return;
         }
-        wakeAt(get.wakeAtMs(), nowMs);
+        wakeAt(get.wakeAtNanos(), nowNanos);
         if (get.recovery.isHeldUp()) {
             keepRoom(0);
             dismissFollowers(nowMs);
@@ -132,7 +132,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
         for (Part part : parts) {
             Peer peer = part.peer();
             part.large = owner.forLargeReads;
-            part.connecting = !peer.remote && (part.large ? !peer.answeredLargeRead : peer.health() == Health.NEW);
+            part.connecting = !peer.remote && !(part.large ? peer.answeredLargeRead : peer.isConnected());
             calls.add(new ServerCall(this, lane, part));
             if (peer.remote) {
                 keepRoom(bytes / DISCOUNT_ABROAD);
@@ -143,8 +143,6 @@ final class Read implements Runnable, FlowWindow.Applicant {
             request.meters().calls.add(parts.size());
             if (first > 0) {
                 request.meters().repeatedCalls.add(parts.size());
-            } else {
-                get.recovery.tenant().retries.earn(parts.size());
             }
         }
         for (int call = first, end = calls.size(); call < end; call++) {
@@ -152,11 +150,14 @@ final class Read implements Runnable, FlowWindow.Applicant {
         }
     }
 
-    private void wakeAt(long atMs, long nowMs) {
-        if (atMs < timerAtMs) {
+    /** Each reply to a wide read brings the time a little nearer, which is not worth a new timer. */
+    private void wakeAt(long atNanos, long nowNanos) {
+        long delayNanos = Math.max(0, atNanos - nowNanos);
+        if (atNanos + delayNanos / 4 < timerAtNanos) {
             cancelTimer();
-            timerAtMs = atMs;
-            timer = lane.schedule(Math.max(1, atMs - nowMs), this::onTimer);
+            timerAtNanos = atNanos;
+            // If it was this thread that was held up, the replies are here by now.
+            timer = lane.scheduleNanos(delayNanos, () -> timer = lane.scheduleNanos(0, this::onTimer));
         }
     }
 
@@ -169,23 +170,29 @@ final class Read implements Runnable, FlowWindow.Applicant {
 
     private void onTimer() {
         timer = null;
-        timerAtMs = Long.MAX_VALUE;
+        timerAtNanos = Long.MAX_VALUE;
         if (!ended) {
-            long nowMs = lane.nowMs();
+            long nowNanos = lane.nowNanos();
             try {
-                get.onTimer(nowMs);
+                get.onTimer(nowNanos);
             } catch (RuntimeException | Error e) {
-                fail(e, nowMs);
+                fail(e, toMillis(nowNanos));
                 return;
             }
-            advance(nowMs);
+            advance(nowNanos);
         }
     }
 
-    void onEnd(VersionRead origin, Part part, GetReply reply, @Nullable TarnException failure, long nowMs) {
+    /** As {@link Loop#nowMs} would give it. */
+    static long toMillis(long nanos) {
+        return Math.floorDiv(nanos, 1_000_000);
+    }
+
+    void onEnd(VersionRead origin, Part part, GetReply reply, @Nullable TarnException failure, long nowNanos) {
+        long nowMs = toMillis(nowNanos);
         try {
             if (failure == null) {
-                get.onReply(origin, part, reply.seenFrom(reader.router.region), nowMs);
+                get.onReply(origin, part, reply.seenFrom(reader.router.region), nowNanos);
             } else {
                 get.recovery.onFailure(origin, part, failure, nowMs);
             }
@@ -193,7 +200,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
             fail(e, nowMs);
             return;
         }
-        advance(nowMs);
+        advance(nowNanos);
     }
 
     private void finish(long nowMs) {

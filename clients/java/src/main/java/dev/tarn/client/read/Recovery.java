@@ -2,7 +2,6 @@ package dev.tarn.client.read;
 
 import dev.tarn.client.overload.DatasetLoad;
 import dev.tarn.client.overload.Tenant;
-import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
 import dev.tarn.protocol.ErrorCode;
@@ -21,7 +20,7 @@ final class Recovery {
     private static final long CONNECT_MS = 1500;
     private static final long FIRST_PAUSE_MS = 8;
     private static final long MAX_PAUSE_MS = 256;
-    private static final long MAX_GRACE_MS = 50;
+    private static final long MAX_GRACE_NANOS = 50_000_000;
     /** What a read gains by waiting out its patience, so that none waits for ever while the servers keep up. */
     private static final int AGEING = 8 * Priority.HALVING;
 
@@ -39,7 +38,7 @@ final class Recovery {
     private long pauseMs = FIRST_PAUSE_MS;
     private long resumeAtMs = NEVER;
     /** Grows with each hedge: a request that is slow twice is probably slow everywhere, and copies only add load. */
-    private long graceMs;
+    private long graceNanos;
 
     private long keptBackSinceMs = NEVER;
     private boolean keptBack;
@@ -71,8 +70,8 @@ final class Recovery {
         return tenant;
     }
 
-    long graceMs() {
-        return graceMs;
+    long graceNanos() {
+        return graceNanos;
     }
 
     long resumeAtMs() {
@@ -102,51 +101,43 @@ final class Recovery {
             case NOT_FOUND -> read.release(part);
             default -> {
                 if (failure.code() != ErrorCode.UNAVAILABLE) {
-                    part.peer().suspect(Health.STALE, nowMs);
+                    part.replica.onStale(nowMs);
                 }
                 read.failOver(part);
             }
         }
     }
 
-    void onOverdue(VersionRead read, Part part, Route route, ReplicaSelector replicas, long nowMs) {
+    void onOverdue(VersionRead read, Part part, Route route, ReplicaSelector replicas, long nowNanos) {
         Peer peer = part.peer();
+        long nowMs = Read.toMillis(nowNanos);
         long ageMs = nowMs - part.sentMs;
-        if (part.isTypical()) {
-            peer.onOverdue(part.sentMs);
-        }
-        if (peer.isLate()) {
-            load.common.knownUntil(nowMs + STALL_MS);
-        }
-        if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
-            part.waitOn(nowMs);
-            return;
-        }
-        long silenceMs = peer.silenceMs(part.sentMs, nowMs);
-        boolean dead = silenceMs >= peer.latency.deadAfterMs(nowMs - silenceMs, nowMs);
+        boolean dead = peer.seemsDead(part.sentMs, nowMs);
         boolean connecting = part.connecting && ageMs < CONNECT_MS && (!dead || peer.latency.isReached());
         if (!connecting) {
-            boolean silent = silenceMs >= Math.min(ageMs, peer.latency.patienceMs());
-            if (dead || !part.large) {
-                peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
+            part.overdue = true;
+            if (dead) {
+                peer.onFailed(nowMs);
+                metDeadServer = true;
+            } else if (!part.large) {
+                peer.onOverdue(part.sentMs, nowMs);
             }
-
-            if (silent && peer.remote) {
+            if (peer.remote) {
                 replicas.onUnreached(peer.latency);
             }
-            metDeadServer |= dead;
         }
         if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
                 || ((dead || replicas.hasGivenUpOn(peer)) && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
-        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs)
-                && tenant.retries.mayRepeat(nowMs)) {
+        } else if (!peer.latency.isLikeLatest(nowNanos - part.sentNanos)
+                && read.canHedge(part, route, replicas, connecting && !dead, nowMs)
+                && (ageMs < MAX_PAUSE_MS ? tenant.retries.mayHedge(nowMs) : tenant.retries.mayFailOver(nowMs))) {
             read.release(part);
         } else {
-            part.waitOn(nowMs);
+            part.waitOn(nowNanos);
             return;
         }
-        graceMs = Math.max(graceMs, Math.min(MAX_GRACE_MS, 2 * ageMs));
+        graceNanos = Math.max(graceNanos, Math.min(MAX_GRACE_NANOS, 2 * (nowNanos - part.sentNanos)));
     }
 
     /** Pays for sending again the parts that were shed. */

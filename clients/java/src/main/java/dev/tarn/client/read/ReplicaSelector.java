@@ -5,16 +5,16 @@ import dev.tarn.client.route.Latency;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Rank;
 import dev.tarn.client.route.Route;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replicas of one read, and shares its groups of keys out among few servers. Of a group's best replicas by {@link
- * Rank} it takes the one with the most keys so far, and only if none has any, the one that is least burdened.
+ * Chooses the replicas of one read. Only a partition's best replicas by {@link Rank} are considered, and a {@link Cover} chooses
+ * among those by their cost.
  */
 final class ReplicaSelector {
-    private static final Part[] NO_PARTS = new Part[1];
 
     private static final long SHORTEST_SILENCE_MS = 30;
     private static final long SHORTEST_REGION_SILENCE_MS = 100;
@@ -34,13 +34,6 @@ final class ReplicaSelector {
     private int priority;
     private boolean anyCutoff;
     private int chosenRank;
-
-    // Of the present round.
-    private List<Part> parts = List.of();
-    /** Open addressing by peer id, never more than half full. */
-    private @Nullable Part[] table = NO_PARTS;
-
-    private int expectedGroups;
 
     ReplicaSelector(long prefix, long startMs, long deadlineMs, int salt) {
         bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
@@ -67,39 +60,38 @@ final class ReplicaSelector {
         unreached = List.of();
     }
 
-    /** Returns the list that {@link #assign} will fill. */
-    List<Part> startRound(int groups, int slices) {
+    /** Breaks ties anew. */
+    Cover newCover(int groups, int servers) {
         salt++;
-        table = new Part[4 * Integer.highestOneBit(groups)];
-        expectedGroups = Math.min(groups, 1 + 2 * groups / Math.max(1, slices));
-        parts = new ArrayList<>();
-        return parts;
+        return new Cover(groups * States.FEWEST_REPLICAS, servers, this::cost);
     }
 
-    /** The index of the best replica whose bit in {@code tried} is clear, or -1. */
-    int choose(KnownReplica[] replicas, int partition, long tried) {
-        int best = -1;
-        int bestRank = Rank.NONE;
-        long bestAppeal = Long.MIN_VALUE;
-        int equals = 0;
-        int spare = -1;
-        for (int i = 0; i < replicas.length && !(bestRank < Rank.ABROAD && replicas[i].remote()); i++) {
-            int rank = (tried & 1L << i) != 0 ? Rank.NONE : rank(replicas[i], partition);
-            spare = replicas[i].isNearlyWell(rank, priority, nowMs) ? i : spare;
-            if (rank == Rank.NONE || rank > bestRank) {
-                continue;
-            }
-            equals = rank == bestRank ? equals + 1 : 1;
-            long appeal = appeal(replicas[i].peer());
-            if (rank < bestRank || appeal > bestAppeal) {
-                best = i;
-                bestRank = rank;
-                bestAppeal = appeal;
+    /** A bit for each of the best replicas whose bit in {@code tried} is clear. */
+    long best(KnownReplica[] replicas, int partition, long tried) {
+        long best = 0;
+        long oftenLate = 0;
+        chosenRank = Rank.NONE;
+        for (int i = 0; i < replicas.length && !(chosenRank < Rank.ABROAD && replicas[i].remote()); i++) {
+            if ((tried & 1L << i) == 0) {
+                int rank = rank(replicas[i], partition);
+                oftenLate |= rank == Rank.HOME + Rank.OFTEN_LATE ? 1L << i : 0;
+                best = rank > chosenRank ? best : 1L << i | (rank == chosenRank ? best : 0);
+                chosenRank = Math.min(chosenRank, rank);
             }
         }
-        chosenRank = bestRank;
-        // If all clients left a server after its hiccup, a single other one couldn't take their reads.
-        return spare >= 0 && equals == 1 && appeal(replicas[spare].peer()) > bestAppeal ? spare : best;
+        // If all clients left a server, a single other one couldn't take their reads.
+        return chosenRank == Rank.HOME && Long.bitCount(best) == 1 ? best | oftenLate : best;
+    }
+
+    /** The cheapest of those. Null if all have been tried. */
+    @Nullable
+    KnownReplica choose(KnownReplica[] replicas, int partition, long tried) {
+        KnownReplica chosen = null;
+        for (long best = best(replicas, partition, tried); best != 0; best &= best - 1) {
+            KnownReplica replica = replicas[Long.numberOfTrailingZeros(best)];
+            chosen = chosen == null || cost(replica) < cost(chosen) ? replica : chosen;
+        }
+        return chosen;
     }
 
     /** The {@link Rank#place} of the latest choice. */
@@ -107,22 +99,13 @@ final class ReplicaSelector {
         return Rank.place(chosenRank);
     }
 
-    /** Gives a group to the latest choice. */
-    Part assign(int group, int keys, KnownReplica replica) {
-        int slot = slot(replica.peer());
-        Part part = table[slot];
-        if (part == null) {
-            part = new Part(replica, chosenPlace(), priority, expectedGroups);
-            table[slot] = part;
-            parts.add(part);
-        }
-        part.add(group, keys);
-        return part;
+    int priority() {
+        return priority;
     }
 
     /** A read with a short timeout can't wait until a silent server counts as down. */
     boolean hasGivenUpOn(Peer peer) {
-        return anyCutoff
+        return peer.isLate()
                 && !peer.remote
                 && (peer.isSilentAlone(bearableSilenceMs, nowMs)
                         || peer.isSilentWithItsRegion(longestSilenceMs, nowMs));
@@ -143,24 +126,8 @@ final class ReplicaSelector {
         return wouldRefuse(replica) ? Rank.refusing(rank) : rank;
     }
 
-    /** Positive for a server that is already chosen, and negative for one that isn't. */
-    private long appeal(Peer peer) {
-        Part part = table[slot(peer)];
-        if (part != null) {
-            return part.keys;
-        }
-        int tieBreak = mix(peer.id + mix(salt)) >>> 16;
-        return -(((peer.inFlight.burden(nowMs) + 1L) << 16) + tieBreak);
-    }
-
-    private int slot(Peer peer) {
-        int mask = table.length - 1;
-        for (int slot = peer.id & mask; ; slot = (slot + 1) & mask) {
-            Part part = table[slot];
-            if (part == null || part.peer() == peer) {
-                return slot;
-            }
-        }
+    private float cost(KnownReplica replica) {
+        return replica.cost(mix(replica.peer().id + mix(salt)), nowMs);
     }
 
     static int mix(int value) {

@@ -3,7 +3,6 @@ package dev.tarn.client.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.client.ReadTrace;
-import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -26,6 +25,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
     private static final long LISTEN_MS = 3000;
 
     private final Lane lane;
+
     private final Part part;
     private final long deadlineMs;
     private final long prefix;
@@ -42,7 +42,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
         prefix = read.get.batch.prefix;
         origin = read.get.read();
         sent = origin.requestFor(part, read.request);
-        sentNanos = sent.traced() ? lane.nowNanos() : 0;
+        sentNanos = part.sentNanos;
     }
 
     void detach() {
@@ -68,11 +68,12 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
     }
 
     private void onEnd(GetReply reply, @Nullable Throwable thrown) {
-        long nowMs = lane.nowMs();
+        long nowNanos = lane.nowNanos();
+        long nowMs = Read.toMillis(nowNanos);
         TarnException failure = thrown == null ? null : TarnException.from(thrown);
         part.peer().inFlight.onEnded(part.sentMs);
         if (failure == null) {
-            onAnswer(reply, nowMs);
+            onAnswer(reply, nowNanos - part.sentNanos, nowMs);
         } else {
             onFailure(failure, nowMs);
         }
@@ -80,30 +81,26 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
         if (failure != null && failure.code() == ErrorCode.CORRUPT && sent.asStored()) {
             // Even if nobody waits any more, since this is how the server learns of its damage.
             sent = sent.checkedByServer();
-            sentNanos = lane.nowNanos();
+            sentNanos = nowNanos;
             send(nowMs);
         } else if (waiting != null && origin != null) {
             read = null;
-            waiting.onEnd(origin, part, reply, failure, nowMs);
+            waiting.onEnd(origin, part, reply, failure, nowNanos);
         } else if (failure == null) {
             reply.recycle();
         }
     }
 
-    private void onAnswer(GetReply reply, long nowMs) {
+    private void onAnswer(GetReply reply, long tookNanos, long nowMs) {
         Peer peer = part.peer();
-        peer.answered(part.sentMs, nowMs);
-        long tookMs = nowMs - part.sentMs;
+        peer.onAnswered(part.sentMs, nowMs);
         if (part.large) {
             peer.answeredLargeRead = true;
         } else if (part.isTypical()) {
-            // If all answers are late, the cause is not this server.
-            if (tookMs > peer.latency.hiccupMs() && !peer.latency.isLikeLatest(tookMs)) {
-                peer.suspect(Health.SLOW, nowMs);
-            }
-            peer.latency.record(tookMs, reply.load().isBusy());
+            part.replica.waits.onAnswered(reply.load().queueMicros(), part.overdue, part.sentMs, nowMs);
+            peer.latency.record(tookNanos, part.siblings, reply.load());
         }
-        part.replica.onLoad(reply.load(), prefix, tookMs, nowMs);
+        part.replica.onLoad(reply.load(), prefix, nowMs - part.sentMs, nowMs);
         if (sent.traced()) {
             trace(
                     Arrays.stream(reply.outcomes())
@@ -117,10 +114,10 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
 
     private void onFailure(TarnException failure, long nowMs) {
         if (failure.code() != ErrorCode.UNAVAILABLE) {
-            part.peer().answered(part.sentMs, nowMs);
+            part.peer().onAnswered(part.sentMs, nowMs);
         } else if (nowMs < deadlineMs) {
             // A call that merely ran out of its caller's time says nothing about the server.
-            part.peer().onCallFailed(nowMs);
+            part.peer().onFailed(nowMs);
         }
         if (failure instanceof ShedException shed) {
             part.replica.onLoad(shed.load(), prefix, nowMs - part.sentMs, nowMs);

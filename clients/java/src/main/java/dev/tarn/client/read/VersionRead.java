@@ -3,7 +3,6 @@ package dev.tarn.client.read;
 import dev.tarn.client.ValueViews;
 import dev.tarn.client.cache.CacheUse;
 import dev.tarn.client.cache.PopularKeys;
-import dev.tarn.client.route.Health;
 import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Rank;
 import dev.tarn.client.route.Route;
@@ -15,8 +14,6 @@ import dev.tarn.protocol.rules.PushSchemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A batch-get's progress at one version. Not thread-safe. */
@@ -39,8 +36,7 @@ final class VersionRead {
     private static final byte ASKED = 32;
 
     final Answers answers;
-    /** No part that keys wait for is due earlier. */
-    long firstDueMs = Long.MAX_VALUE;
+    final Stragglers stragglers = new Stragglers();
     /** The keys that the cache has answered alone. */
     final int hits;
 
@@ -54,10 +50,12 @@ final class VersionRead {
     private final @Nullable CacheUse cache;
     private final PopularKeys.@Nullable Use popular;
     private final PartitionGroups groups;
-    private final List<Part> waiting = new ArrayList<>();
+
     private final byte[] flags;
     /** Per group, a bit for each of its replicas in the route. */
     private final long[] tried;
+    /** Per group, the {@link Rank#place} of the replicas that were last proposed. */
+    private final short[] places;
 
     private int unsent;
     private int stuck;
@@ -82,6 +80,7 @@ final class VersionRead {
         groups = new PartitionGroups(batch, open, opened);
         flags = new byte[groups.count];
         tried = new long[groups.count];
+        places = new short[groups.count];
         unsent = groups.count;
         unanswered = groups.count;
     }
@@ -112,49 +111,52 @@ final class VersionRead {
         return stuck > 0 && anyHas(STATE | NO_VERSION, STUCK | NO_VERSION);
     }
 
-    /** Whether the best replica of some unsent group is up, and meets the condition. */
-    boolean dependsOn(Route route, ReplicaSelector selector, Predicate<KnownReplica> condition) {
-        for (int group = 0; group < flags.length; group++) {
-            KnownReplica best = state(group) == UNSENT ? bestUntried(group, route, selector) : null;
-            if (best != null && selector.chosenPlace() != Rank.FAILING && condition.test(best)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private @Nullable KnownReplica bestUntried(int group, Route route, ReplicaSelector selector) {
-        KnownReplica[] replicas = replicasOf(group, route);
-        int chosen = selector.choose(replicas, groups.partition(group), tried[group]);
-        return chosen < 0 ? null : replicas[chosen];
-    }
-
-    /** Gives the unsent groups to replicas that they haven't tried. */
-    List<Part> plan(Route route, ReplicaSelector selector, Recovery recovery, long nowMs) {
-        List<Part> parts = selector.startRound(unsent, route.load().slices());
+    /** Shares the unsent groups out among replicas that they haven't tried. Unless the parts go to {@link #send}, nothing comes of that. */
+    List<Part> propose(Route route, ReplicaSelector selector) {
+        Cover cover = selector.newCover(unsent, route.load().servers());
         for (int group = 0; group < flags.length; group++) {
             if (state(group) == UNSENT) {
-                assign(group, route, selector);
+                KnownReplica[] replicas = replicasOf(group, route);
+                long best = selector.best(replicas, groups.partition(group), tried[group]);
+                places[group] = (short) selector.chosenPlace();
+                for (; best != 0; best &= best - 1) {
+                    cover.offer(group, replicas[Long.numberOfTrailingZeros(best)]);
+                }
+            }
+        }
+        List<Part> parts = new ArrayList<>();
+        cover.solve((replica, group, count) -> {
+            if (parts.isEmpty() || parts.get(parts.size() - 1).isFull()) {
+                parts.add(new Part(replica, places[group], selector.priority(), count));
+            }
+            parts.get(parts.size() - 1).add(group, groups.end(group) - groups.start(group));
+        });
+        return parts;
+    }
+
+    /** Returns those of the proposed parts that are worth a call. */
+    List<Part> send(List<Part> parts, Route route, Recovery recovery, long nowNanos) {
+        for (Part part : parts) {
+            for (int group : part.groups) {
+                assign(group, part, route);
+            }
+        }
+        for (int group = 0; unsent > 0; group++) {
+            if (state(group) == UNSENT) {
+                setState(group, STUCK);
+                wasStuck = true;
             }
         }
         List<Part> sent = new ArrayList<>(parts.size());
         for (Part part : parts) {
-            part.sentMs = nowMs;
-            part.dueMs = nowMs
-                    + recovery.graceMs()
-                    + part.waitMs
-                    + part.peer().latency.patienceMs()
-                    + part.keys / Part.KEYS_PER_MS;
+            part.onSent(parts.size(), recovery.graceNanos(), nowNanos);
+            stragglers.add(part);
             boolean paid = (part.afterFailure || !part.promising)
-                    && recovery.tenant().retries.mayFailOver(nowMs);
-            boolean send = paid || part.promising;
-            if (send) {
+                    && recovery.tenant().retries.mayFailOver(part.sentMs);
+            if (paid || part.promising) {
                 sent.add(part);
             }
-            if (send && !part.peer().isDown()) {
-                waiting.add(part);
-                firstDueMs = Math.min(firstDueMs, part.dueMs);
-            } else {
+            if (!(paid || part.promising) || part.peer().isDown()) {
                 // It may be worth asking as a last resort, but isn't worth waiting for.
                 release(part);
             }
@@ -162,34 +164,19 @@ final class VersionRead {
         return sent;
     }
 
-    private void assign(int group, Route route, ReplicaSelector selector) {
-        KnownReplica[] replicas = replicasOf(group, route);
-        int partition = groups.partition(group);
-        int chosen = selector.choose(replicas, partition, tried[group]);
-        if (chosen < 0) {
-            setState(group, STUCK);
-            wasStuck = true;
-            return;
-        }
-        Part part = selector.assign(group, groups.end(group) - groups.start(group), replicas[chosen]);
+    private void assign(int group, Part part, Route route) {
         part.waitMs = isWorthWaiting(group) ? CATCH_UP_WAIT_MS : part.waitMs;
         part.afterFailure |= (flags[group] & FAILED) != 0;
-        part.promising |= (flags[group] & ASKED) == 0
-                || (selector.chosenPlace() != Rank.FAILING && !(wasStuck && replicas[chosen].lastRefused(partition)));
-        tried[group] |= 1L << chosen;
+        // The control state may be wrong about a server, so only what the client has seen itself denies it a first
+        // call.
+        part.promising |= places[group] == Rank.FAILING
+                ? (flags[group] & ASKED) == 0
+                        && !part.peer().hasFailed()
+                        && !part.replica.lastRefused(groups.partition(group))
+                : !(wasStuck && part.replica.lastRefused(groups.partition(group)));
+        tried[group] |= 1L << Arrays.asList(replicasOf(group, route)).indexOf(part.replica);
         flags[group] = (byte) ((flags[group] | ASKED) & ~FAILED);
         setState(group, SENT);
-    }
-
-    void forEachOverdue(long nowMs, Consumer<Part> action) {
-        firstDueMs = Long.MAX_VALUE;
-        waiting.removeIf(part -> part.released);
-        for (Part part : waiting) {
-            if (nowMs >= part.dueMs) {
-                action.accept(part);
-            }
-            firstDueMs = part.released ? firstDueMs : Math.min(firstDueMs, part.dueMs);
-        }
     }
 
     /** Some replica has shown the session its write, so asking the others first is quicker than waiting at one. */
@@ -250,7 +237,7 @@ final class VersionRead {
             first += groups.end(group) - groups.start(group);
         }
         if (stale || unserved) {
-            part.peer().suspect(Health.STALE, nowMs);
+            part.replica.onStale(nowMs);
         }
     }
 
@@ -317,6 +304,7 @@ final class VersionRead {
             return;
         }
         part.released = true;
+        stragglers.onReleased();
 
         for (int i = 0; i < part.size; i++) {
             if (state(part.groups[i]) == SENT) {
@@ -338,14 +326,15 @@ final class VersionRead {
         return Arrays.stream(part.groups, 0, part.size)
                 .filter(group -> state(group) != ANSWERED)
                 .allMatch(group -> {
-                    KnownReplica other = bestUntried(group, route, selector);
+                    KnownReplica other =
+                            selector.choose(replicasOf(group, route), groups.partition(group), tried[group]);
                     return other != null
                             && (selector.chosenPlace() <= part.place
                                     || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
                             && !other.cutoff().isBusy(nowMs)
                             && !other.peer().isLate()
                             && !selector.wouldRefuse(other)
-                            && !(onlyIfConnected && (part.large || other.peer().health() == Health.NEW));
+                            && !(onlyIfConnected && (part.large || !other.peer().isConnected()));
                 });
     }
 

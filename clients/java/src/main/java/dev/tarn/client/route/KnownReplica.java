@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 public final class KnownReplica {
     /** After so long, a read finds out whether a partition's trouble has passed. */
     private static final long TROUBLE_MS = 1000;
+    /** A read would rather make two calls than one that is late by so much. */
+    private static final float CALL_MS = 1;
+    /** The same for one to a server with so many calls in flight. */
+    private static final float CALLS_IN_FLIGHT = 8;
+
+    public final Waits waits = new Waits();
 
     private final Peer peer;
     private final Cutoff cutoff;
     private final Standing region;
     private final Standing home;
     private volatile @Nullable Map<Integer, Trouble> troubles;
+    private volatile long staleUntilMs = Long.MIN_VALUE;
 
     /** @param unserved false if it only lags */
     private record Trouble(boolean unserved, long untilMs) {}
@@ -41,19 +48,52 @@ public final class KnownReplica {
 
     /** Whether more calls would only lengthen a queue that is too long already. A cutoff, once it is known, sees to that. */
     public boolean isStalled(long nowMs) {
-        return peer.isStalled(nowMs) || (peer.isBacklogged(nowMs) && !cutoff.isSet(nowMs));
+        return peer.isLate()
+                && (cutoff.isSet(nowMs) ? peer.silentForMs(nowMs) : peer.lateForMs(nowMs)) > peer.latency.backlogMs();
+    }
+
+    /**
+     * Of replicas with the same rank, a read prefers the lower, unless the other saves it calls.
+     *
+     * @param random bits, so that replicas which are about equal take turns
+     */
+    public float cost(int random, long nowMs) {
+
+        // A cutoff shares out the load by itself. If clients avoided the queue too, they would all swing.
+        float lateMs = cutoff.isBusy(nowMs)
+                ? 0
+                : peer.lateForMs(nowMs) + (waits.putsOff((random & 0xFFFF) / 65536f) ? 3 * CALL_MS : 0);
+        return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + peer.inFlight.burden(nowMs) + (random >>> 16) / 65536f);
+    }
+
+    /** It answers, but not usefully: it lags badly, is catching up, or is broken. */
+    public void onStale(long nowMs) {
+        staleUntilMs = nowMs + TROUBLE_MS;
+    }
+
+    private int grade(int priority, long nowMs) {
+        if (peer.isSuspect() && (peer.hasFailed() || isStalled(nowMs))) {
+            return peer.hasFailed() ? Rank.FAILED : Rank.STALLED;
+        }
+        if (nowMs < staleUntilMs && !allLag(nowMs)) {
+            return Rank.STALE;
+        }
+
+        if (peer.isSpared(priority, nowMs) && (peer.warming || peer.isConnected())) {
+            return peer.warming ? Rank.WARMING : Rank.EASING_IN;
+        }
+        if (!peer.isConnected()) {
+            return Rank.UNCONNECTED;
+        }
+        return waits.isOftenLate(nowMs) && !cutoff.isBusy(nowMs) ? Rank.OFTEN_LATE : 0;
     }
 
     /** See {@link Rank}. */
     public int rank(int partition, int priority, long nowMs) {
-        Health health = peer.health() == Health.STALE && allLag(nowMs) ? Health.WELL : peer.health();
-        int grade = Math.max(Rank.grade(health), isStalled(nowMs) ? Rank.SILENT : 0);
-        if (peer.isSpared(priority, nowMs)) {
-            grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW));
-        }
+        int grade = grade(priority, nowMs);
         Trouble trouble = troubleOf(partition);
         boolean troubled = trouble != null && nowMs < trouble.untilMs;
-        if (!peer.up || health == Health.DOWN || (trouble != null && troubled && trouble.unserved)) {
+        if (peer.isDown() || (trouble != null && troubled && trouble.unserved)) {
             return Rank.FAILING + grade;
         }
         if (!peer.remote) {
@@ -64,11 +104,6 @@ public final class KnownReplica {
         // A whole region's reads would be too many for the nearest alone.
         int distance = peer.latency.far && !home.drained ? Rank.FAR : 0;
         return (region.keepsUp && !troubled && !peer.drained ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
-    }
-
-    /** Whether only a hiccup has given it this rank, and not the best. */
-    public boolean isNearlyWell(int rank, int priority, long nowMs) {
-        return rank == Rank.HOME + Rank.grade(Health.SLOW) && !peer.isSpared(priority, nowMs) && peer.hadHiccup();
     }
 
     /**
@@ -86,7 +121,7 @@ public final class KnownReplica {
     /** Whether it is worth asking after another replica's answer was stale. */
     public boolean mayBeFresh(int partition, long nowMs) {
         int place = Rank.place(rank(partition, 0, nowMs));
-        return peer.health() != Health.STALE && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));
+        return nowMs >= staleUntilMs && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));
     }
 
     /** Whether its last word on the partition, however old, was that it doesn't serve it. */
@@ -115,9 +150,6 @@ public final class KnownReplica {
         cutoff.learn(load, prefix, tookMs, nowMs);
         if (load.isBusy()) {
             peer.latency.onQueue(nowMs + 2 * tookMs);
-        }
-        if (load.cutoff() > 0) {
-            peer.onCutoff();
         }
     }
 

@@ -1,16 +1,16 @@
 package dev.tarn.client.route;
 
-/** How long a region's servers usually take to answer this client, and so when an answer is overdue. */
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tarn.protocol.get.ServerLoad;
+
+/** How long a region's servers usually take to answer this client, and so how long a silence means that one is down. */
 public final class Latency {
     private static final double QUANTILE = 0.9;
     private static final double STEP = 0.1;
-    private static final double FLOOR_MS = 0.25;
-    /** Two ticks of the clock, so that at least one whole millisecond has passed. */
-    private static final long MIN_PATIENCE_MS = 2;
-    /** A collection or another thread's time slice holds a healthy server up for less. */
-    private static final long HICCUP_MS = 10;
-
-    private static final long BACKLOG_MS = 25;
+    private static final long FLOOR_NANOS = 50_000;
+    private static final long BACKLOG_MS = 20;
     private static final long DEAD_AFTER_MS = 250;
     /** If all of our region falls silent at once, a sudden overload is the likelier cause. */
     private static final long ALL_DEAD_AFTER_MS = 1000;
@@ -21,11 +21,12 @@ public final class Latency {
     private static final long UNMEASURED = Long.MAX_VALUE;
 
     /** A running estimate of the quantile. Threads may lose each other's updates, which does no harm. */
-    private volatile double usualMs;
+    private volatile long usualNanos;
 
     private volatile long distanceMs = UNMEASURED;
-    private volatile long latestMs;
+
     private volatile long unqueuedMs;
+    private volatile long latestNanos;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long overlapUntilMs = Long.MIN_VALUE;
     private volatile long queuesUntilMs = Long.MIN_VALUE;
@@ -37,26 +38,38 @@ public final class Latency {
     final RegionSilence silence = new RegionSilence();
 
     Latency(boolean local) {
+
         unqueuedMs = local ? 2 : 80;
-        usualMs = (double) unqueuedMs;
+        usualNanos = MILLISECONDS.toNanos(unqueuedMs);
     }
 
-    /** A call counts as queued if its server said so. */
-    public void record(long latencyMs, boolean queued) {
-        if (!queued && latencyMs != unqueuedMs) {
-            unqueuedMs = latencyMs;
+    /** Each read counts the same, however many calls it has. */
+    public void record(long tookNanos, int callsOfRead, ServerLoad load) {
+        long tookMs = NANOSECONDS.toMillis(tookNanos);
+        if (!load.isBusy() && tookMs != unqueuedMs) {
+            unqueuedMs = tookMs;
         }
-        if (latencyMs != latestMs) {
-            latestMs = latencyMs;
+        if (tookMs < distanceMs) {
+            distanceMs = tookMs;
         }
-        if (latencyMs < distanceMs) {
-            distanceMs = latencyMs;
-        }
-        double before = usualMs;
-        double after = Math.max(FLOOR_MS, before * (1 + STEP * (latencyMs > before ? QUANTILE : QUANTILE - 1)));
-        if (after != before) {
-            usualMs = after;
-        }
+        long before = usualNanos;
+        // The calls of a wide read spend most of the usual time behind each other, on our own thread.
+        latestNanos = Math.max(1000L * load.queueMicros(), tookNanos - before * (callsOfRead - 1) / callsOfRead);
+        double step = STEP / callsOfRead * (tookNanos > before ? QUANTILE : QUANTILE - 1);
+        usualNanos = Math.max(FLOOR_NANOS, before + Math.round(before * step));
+    }
+
+    /**
+     * Whether the latest answer waited about as long as this call has. Then queues are building up, which the quantile shows only later, and
+     * hedges would feed them.
+     */
+    public boolean isLikeLatest(long ageNanos) {
+        return ageNanos <= 2 * latestNanos;
+    }
+
+    /** Nine calls in ten take less. */
+    public long usualNanos() {
+        return usualNanos;
     }
 
     void setDistance(long roundTripMs) {
@@ -93,22 +106,13 @@ public final class Latency {
         return nowMs < queuesUntilMs;
     }
 
-    /** Whether the latest answer took about as long. When a queue builds up, that shows it before the quantile does. */
-    public boolean isLikeLatest(long ageMs) {
-        return ageMs < 2 * latestMs;
-    }
-
+    /** For what needs no finer clock. Two ticks more, so that at least one whole millisecond passes. */
     public long patienceMs() {
-        return MIN_PATIENCE_MS + (long) (2 * usualMs);
-    }
-
-    /** An answer that takes longer counts against its server. */
-    public long hiccupMs() {
-        return HICCUP_MS + patienceMs();
+        return 2 + NANOSECONDS.toMillis(2 * usualNanos);
     }
 
     /** A call that takes longer is behind a long queue. Unlike the other limits, this one doesn't grow with that queue. */
-    public long backlogMs() {
+    long backlogMs() {
         return BACKLOG_MS + 2 * unqueuedMs;
     }
 
@@ -119,15 +123,15 @@ public final class Latency {
     void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
-            silence.end();
         }
     }
 
     /** A server that owes an answer and says nothing for so long counts as down. */
-    public long deadAfterMs(long silentSinceMs, long nowMs) {
-        if (hasQueues(nowMs)) {
-            return patienceMs() + latestMs + DEAD_BESIDE_QUEUES_AFTER_MS;
+    long deadAfterMs(long silentSinceMs, long nowMs) {
+        boolean allSilent = reached && heardMs <= silentSinceMs;
+        if (hasQueues(nowMs) || (allSilent && silence.looksOverloaded(nowMs))) {
+            return patienceMs() + DEAD_BESIDE_QUEUES_AFTER_MS;
         }
-        return patienceMs() + (reached && heardMs <= silentSinceMs ? ALL_DEAD_AFTER_MS : DEAD_AFTER_MS);
+        return patienceMs() + (allSilent ? ALL_DEAD_AFTER_MS : DEAD_AFTER_MS);
     }
 }

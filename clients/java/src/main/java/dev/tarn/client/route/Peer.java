@@ -7,15 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * One server, as the control state has it and as this client sees its {@link Health}. Any thread may report. A hiccup is no
- * trouble: hedges and the count of calls in flight deal with it, while avoiding the server would overload its neighbours.
+ * One server: what the control state says of it, and what became of this client's calls. It is a <em>suspect</em> from when a call
+ * is overdue or fails until it answers a later one, be that a read's or a {@link Prober}'s. Any thread may report.
  */
 public final class Peer {
-    private static final long MIN_PROBE_GAP_MS = 20;
-    private static final long MAX_PROBE_GAP_MS = 1000;
-    private static final int MOST_HICCUPS = 3;
-    private static final long STALLED_MS = 20;
-    private static final long NOT_PROBING = Long.MAX_VALUE;
+    private static final long NEVER = Long.MAX_VALUE;
 
     public final int id;
     public final String name;
@@ -31,21 +27,18 @@ public final class Peer {
     volatile boolean up;
     volatile boolean warming;
     volatile boolean drained;
+    /** When the call went out that opens its connection, until that is answered. */
+    volatile long connectingSinceMs = NEVER;
 
     private final Consumer<Peer> onSuspected;
     private volatile String address;
-    private volatile Health health;
+    private volatile boolean connected;
+    private volatile boolean failed;
     private volatile long heardMs = Long.MIN_VALUE;
-    private volatile long silentSinceMs;
-    // The times at which calls were sent.
-    private volatile long answeredUpToMs = Long.MIN_VALUE;
-    private volatile long overdueFromMs;
-    private volatile long overdueUpToMs = Long.MIN_VALUE;
     private volatile long easedInMs = Long.MIN_VALUE;
-    private long probeGapMs = MIN_PROBE_GAP_MS;
-    private long nextProbeMs = Long.MIN_VALUE;
-    private long relapseBeforeMs = Long.MIN_VALUE;
-    private long probeSentMs = NOT_PROBING;
+    // When the first and the last of the overdue calls were sent.
+    private volatile long overdueFromMs = NEVER;
+    private long overdueUpToMs;
 
     Peer(int id, Server server, boolean remote, Latency latency, Consumer<Peer> onSuspected) {
         this.id = id;
@@ -56,15 +49,33 @@ public final class Peer {
         name = server.getName();
         region = server.getRegion();
         address = server.getAddress();
-        health = remote ? Health.WELL : Health.NEW;
+        connected = remote;
     }
 
     public String address() {
         return address;
     }
 
-    public Health health() {
-        return health;
+    /** False while a call may have to wait for the first handshake. */
+    public boolean isConnected() {
+        return connected;
+    }
+
+    /** Whether a call is overdue, and no later one has been answered. */
+    public boolean isLate() {
+        return overdueFromMs != NEVER;
+    }
+
+    public boolean hasFailed() {
+        return failed;
+    }
+
+    public boolean isDown() {
+        return !up || failed;
+    }
+
+    boolean isSuspect() {
+        return failed || isLate();
     }
 
     /**
@@ -74,21 +85,6 @@ public final class Peer {
     boolean isSpared(int priority, long nowMs) {
         long leftMs = warming ? States.EASING_IN_MS : nowMs < easedInMs ? easedInMs - nowMs : 0;
         return priority * 1000L < leftMs * Priority.HALVING;
-    }
-
-    /** Whatever answers next may be a new process, which the control state doesn't yet know to be warming. */
-    public void onCallFailed(long nowMs) {
-        easedInMs = nowMs + States.EASING_IN_MS;
-        suspect(Health.DOWN, nowMs);
-    }
-
-    /** Whether it was slow just now, but isn't so all the time. */
-    public synchronized boolean hadHiccup() {
-        return health == Health.SLOW && probeGapMs <= MIN_PROBE_GAP_MS << MOST_HICCUPS;
-    }
-
-    public boolean isDown() {
-        return !up || health == Health.DOWN;
     }
 
     /**
@@ -105,33 +101,29 @@ public final class Peer {
         drained = server.getDrained();
         address = server.getAddress().isEmpty() ? address : server.getAddress();
         if (enters) {
-            health = Health.NEW;
+            connected = false;
+            connectingSinceMs = NEVER;
             answeredLargeRead = false;
-            probeGapMs = MIN_PROBE_GAP_MS;
-            nextProbeMs = Long.MIN_VALUE;
-            relapseBeforeMs = Long.MIN_VALUE;
+            failed = false;
+            overdueFromMs = NEVER;
         }
         return enters;
     }
 
-    /** For how long it has said nothing while it owed an answer. */
-    public synchronized long silenceMs(long askedMs, long nowMs) {
-        return nowMs - Math.max(heardMs, Math.min(askedMs, probeSentMs));
+    /** For how long it has owed the oldest answer that is overdue, or 0. */
+    long lateForMs(long nowMs) {
+        return nowMs - Math.min(nowMs, overdueFromMs);
     }
 
-    /** Whether it has been silent for so long that more calls would only lengthen its queue. */
-    boolean isStalled(long nowMs) {
-        return silentForMs(nowMs) > STALLED_MS;
+    /** For how long it has said nothing while it owed that answer. */
+    long silentForMs(long nowMs) {
+        return nowMs - Math.min(nowMs, Math.max(heardMs, overdueFromMs));
     }
 
-    /** Whether a call is overdue, and no later one has been answered. */
-    public boolean isLate() {
-        return answeredUpToMs < overdueUpToMs && inFlight.any();
-    }
-
-    /** Whether its answers, if any come, are to calls of long ago. */
-    boolean isBacklogged(long nowMs) {
-        return isLate() && nowMs - Math.max(overdueFromMs, answeredUpToMs) > latency.backlogMs();
+    /** Whether it has been silent for too long since it was asked, or since an earlier call that is overdue. */
+    public boolean seemsDead(long askedMs, long nowMs) {
+        long sinceMs = Math.max(heardMs, Math.min(askedMs, connected ? overdueFromMs : connectingSinceMs));
+        return nowMs - sinceMs >= latency.deadAfterMs(sinceMs, nowMs);
     }
 
     /** Whether it has been silent for so long while others of its region answered, and none had a queue. */
@@ -140,123 +132,59 @@ public final class Peer {
         return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
     }
 
-    /** Whether it is silent, and its whole region has been for so long. */
+    /** Whether its whole region has been silent for so long. */
     public boolean isSilentWithItsRegion(long forMs, long nowMs) {
-        return health == Health.SILENT && latency.silence.exceeds(forMs, nowMs);
+        return latency.silence.exceeds(forMs, nowMs);
     }
 
-    private long silentForMs(long nowMs) {
-        return health == Health.SILENT ? nowMs - Math.max(heardMs, silentSinceMs) : 0;
+    public void onOverdue(long sentMs, long nowMs) {
+        latency.silence.begin(nowMs);
+        boolean known;
+        synchronized (this) {
+            known = isSuspect();
+            overdueUpToMs = isLate() ? Math.max(overdueUpToMs, sentMs) : sentMs;
+            overdueFromMs = Math.min(overdueFromMs, sentMs);
+        }
+        if (!known) {
+            onSuspected.accept(this);
+        }
     }
 
-    public void onOverdue(long sentMs) {
-        overdueFromMs = isLate() ? Math.min(overdueFromMs, sentMs) : sentMs;
-        overdueUpToMs = Math.max(overdueUpToMs, sentMs);
+    /** Whatever answers next may be a new process, which the control state doesn't yet know to be warming. */
+    public void onFailed(long nowMs) {
+        easedInMs = nowMs + States.EASING_IN_MS;
+        if (!failed) {
+            failed = true;
+            onSuspected.accept(this);
+        }
+    }
+
+    /** A call that has timed out tells nothing if the server has answered others meanwhile. */
+    void onProbeFailed(long sentMs, long nowMs) {
+        if (heardMs <= sentMs) {
+            onFailed(nowMs);
+        }
     }
 
     /** For an answer or a refusal. */
-    public void answered(long sentMs, long nowMs) {
-        if (sentMs > answeredUpToMs) {
-            answeredUpToMs = sentMs;
-        }
-        heard(nowMs);
+    public void onAnswered(long sentMs, long nowMs) {
+        latency.heard(nowMs);
+        onHeard(sentMs, nowMs);
     }
 
-    private void heard(long nowMs) {
+    /** A probe may pass a queue, so its answer says nothing of the region's. */
+    void onHeard(long sentMs, long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
-            latency.heard(nowMs);
         }
-        if (health == Health.SILENT || health == Health.DOWN) {
-            health = Health.SLOW;
-        } else if (health == Health.NEW) {
-            health = Health.WELL;
-            latency.reached = true;
-        }
-    }
-
-    /** Its cutoff now shares out the load. If clients avoided it too, they would all swing from one replica to the next. */
-    void onCutoff() {
-        if (health == Health.SLOW) {
-            health = Health.WELL;
-        }
-    }
-
-    /** Only ever makes it worse. A server that relapses soon after it was cleared waits longer each time. */
-    public void suspect(Health observed, long nowMs) {
-        if (observed == Health.SILENT) {
-            latency.silence.begin(nowMs);
-        }
-        synchronized (this) {
-            if (health == Health.WELL) {
-                probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
-                putOffProbe(nowMs);
+        latency.silence.end();
+        if (!connected || isSuspect()) {
+            synchronized (this) {
+                overdueFromMs = sentMs >= overdueUpToMs ? NEVER : Math.max(overdueFromMs, sentMs);
+                failed = false;
+                connected = true;
             }
-            if (observed == Health.STALE) {
-                // A probe can't tell whether that has passed, and the read that finds out costs a second call.
-                nextProbeMs = nowMs + MAX_PROBE_GAP_MS;
-            }
-            if (observed.compareTo(health) <= 0) {
-                return;
-            }
-            health = observed;
-            silentSinceMs = nowMs;
+            latency.reached = !remote;
         }
-        onSuspected.accept(this);
-    }
-
-    /** Whether to send a probe now. If so, {@link #probed} must follow. */
-    synchronized boolean startProbe(long nowMs) {
-        boolean due = needsProbe(nowMs);
-        probeSentMs = due ? nowMs : probeSentMs;
-        return due;
-    }
-
-    /** Also judges the server by a probe that it still owes. */
-    synchronized boolean needsProbe(long nowMs) {
-        if (health == Health.WELL) {
-            return false;
-        }
-        if (probeSentMs != NOT_PROBING) {
-            if (health != Health.NEW && health != Health.DOWN && silenceMs(probeSentMs, nowMs) > latency.hiccupMs()) {
-                health = silenceMs(probeSentMs, nowMs) < latency.deadAfterMs(silentSinceMs, nowMs)
-                        ? Health.SILENT
-                        : Health.DOWN;
-            }
-            return false;
-        }
-        return nowMs >= nextProbeMs;
-    }
-
-    synchronized void probed(boolean answered, long sentMs, long nowMs) {
-        probeSentMs = NOT_PROBING;
-        answeredUpToMs = answered ? Math.max(answeredUpToMs, sentMs) : answeredUpToMs;
-        if (!answered) {
-            if (heardMs <= sentMs) {
-                health = Health.DOWN;
-                easedInMs = nowMs + States.EASING_IN_MS;
-            }
-            putOffProbe(nowMs);
-        } else if (health == Health.NEW || health == Health.WELL || (health == Health.STALE && nowMs < nextProbeMs)) {
-            // Its time says nothing, or reads have told more meanwhile.
-            heard(nowMs);
-        } else if (nowMs - sentMs > latency.patienceMs()) {
-            // The first answer after an outage is late, for it includes connecting, perhaps to a new process.
-            if (health == Health.DOWN) {
-                probeGapMs = MIN_PROBE_GAP_MS;
-            }
-            heard(nowMs);
-            health = Health.SLOW;
-            putOffProbe(nowMs);
-        } else {
-            latency.silence.end();
-            health = Health.WELL;
-            relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
-        }
-    }
-
-    private void putOffProbe(long nowMs) {
-        nextProbeMs = nowMs + probeGapMs;
-        probeGapMs = Math.min(MAX_PROBE_GAP_MS, 2 * probeGapMs);
     }
 }

@@ -11,13 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -34,6 +32,7 @@ final class Prober {
     private static final int RECONNECTS_PER_PERIOD = 2;
 
     private static final int PROBES_PER_PERIOD = 32;
+    private static final long LONGEST_GAP_MS = 200;
     private static final int MOST_CONNECTING = 48;
     private static final long TIMEOUT_MS = 1500;
 
@@ -42,11 +41,22 @@ final class Prober {
     private final Predicate<Peer> wanted;
     private final RegionSilence silence;
     private final Supplier<CompletableFuture<?>> callHome;
-    private final Set<Peer> suspects = new LinkedHashSet<>();
+    private final Map<Peer, Watch> suspects = new LinkedHashMap<>();
     private final Deque<Peer> unconnected = new ArrayDeque<>();
     private final Map<Peer, CompletableFuture<Void>> connections = new HashMap<>();
-    private final AtomicInteger reconnected = new AtomicInteger();
+    private int reconnected;
     private boolean ticking;
+
+    /** The longer a server has been a suspect, the less often it is probed. */
+    private static final class Watch {
+        final long sinceMs;
+        long nextProbeMs;
+
+        Watch(long sinceMs) {
+            this.sinceMs = sinceMs;
+            nextProbeMs = sinceMs;
+        }
+    }
 
     /**
      * Starts with nothing to do.
@@ -69,7 +79,7 @@ final class Prober {
 
     /** Completes once the server has answered or failed to. */
     CompletableFuture<Void> connect(Peer peer) {
-        if (peer.health() != Health.NEW || !peer.up) {
+        if (peer.isConnected() || peer.isDown()) {
             return CompletableFuture.completedFuture(null);
         }
         tickIn(0);
@@ -80,7 +90,7 @@ final class Prober {
     }
 
     void watch(Peer suspect) {
-        suspects.add(suspect);
+        suspects.putIfAbsent(suspect, new Watch(loop.nowMs()));
         tickIn(PERIOD_MS);
     }
 
@@ -102,7 +112,7 @@ final class Prober {
 
     private void tick() {
         ticking = false;
-        suspects.removeIf(peer -> peer.health() == Health.WELL || !wanted.test(peer));
+        suspects.keySet().removeIf(peer -> !peer.isSuspect() || !wanted.test(peer));
         probeSuspects();
         if (!suspects.isEmpty() && silence.startCall(loop.nowMs())) {
             var unused = isAnswered(callHome.get()).thenAccept(answered -> silence.onCallEnded(answered, loop.nowMs()));
@@ -110,13 +120,9 @@ final class Prober {
         int room = Math.min(CONNECTS_PER_PERIOD, MOST_CONNECTING - (connections.size() - unconnected.size()));
         for (; room > 0 && !unconnected.isEmpty(); room--) {
             Peer peer = unconnected.remove();
+            peer.connectingSinceMs = loop.nowMs();
             var unused = probe(peer)
-                    .thenRunAsync(
-                            () -> {
-                                watch(peer);
-                                requireNonNull(connections.remove(peer)).complete(null);
-                            },
-                            loop);
+                    .thenRunAsync(() -> requireNonNull(connections.remove(peer)).complete(null), loop);
         }
         if (!suspects.isEmpty() || !unconnected.isEmpty()) {
             tickIn(PERIOD_MS);
@@ -125,35 +131,54 @@ final class Prober {
 
     /** In turn, and only a few at a time, since a whole zone may have died. */
     private void probeSuspects() {
-        int reconnects = Math.min(CONNECTS_PER_PERIOD, RECONNECTS_PER_PERIOD * (1 + reconnected.getAndSet(0)));
+        int reconnects = Math.min(CONNECTS_PER_PERIOD, RECONNECTS_PER_PERIOD * (1 + reconnected));
+        reconnected = 0;
         long nowMs = loop.nowMs();
         List<Peer> due = new ArrayList<>();
-        for (Peer peer : suspects) {
-            if (peer.needsProbe(nowMs)
+        for (Map.Entry<Peer, Watch> suspect : suspects.entrySet()) {
+            Peer peer = suspect.getKey();
+            if (!peer.hasFailed() && peer.seemsDead(nowMs, nowMs)) {
+                peer.onFailed(nowMs);
+            }
+            if (nowMs >= suspect.getValue().nextProbeMs
                     && peer.up
                     && due.size() < PROBES_PER_PERIOD
-                    && (!peer.isDown() || reconnects-- > 0)) {
+                    && (!peer.hasFailed() || reconnects-- > 0)) {
                 due.add(peer);
             }
         }
         for (Peer peer : due) {
-            suspects.remove(peer);
-            suspects.add(peer);
-            boolean wasDown = peer.isDown();
-            var unused = probe(peer).thenRun(() -> reconnected.addAndGet(wasDown && !peer.isDown() ? 1 : 0));
+            Watch watch = requireNonNull(suspects.remove(peer));
+            suspects.put(peer, watch);
+            watch.nextProbeMs = Long.MAX_VALUE;
+            boolean hadFailed = peer.hasFailed();
+            var unused = probe(peer)
+                    .thenRunAsync(
+                            () -> {
+                                reconnected += hadFailed && !peer.hasFailed() ? 1 : 0;
+                                watch.nextProbeMs =
+                                        loop.nowMs() + Math.min(LONGEST_GAP_MS, loop.nowMs() - watch.sinceMs);
+                            },
+                            loop);
         }
     }
 
-    /** If one is due. It goes on every lane, since each may have a connection of its own to open. */
+    /** It goes on every lane, since each may have a connection of its own to open. */
     private CompletableFuture<?> probe(Peer peer) {
         long sentMs = loop.nowMs();
-        if (!wanted.test(peer) || !peer.startProbe(sentMs)) {
+        if (!wanted.test(peer) || (peer.isConnected() && !peer.isSuspect())) {
             return CompletableFuture.completedFuture(null);
         }
         List<CompletableFuture<Boolean>> answers =
                 lanes.stream().map(lane -> ask(lane, peer)).toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> peer.probed(answers.stream().allMatch(CompletableFuture::join), sentMs, loop.nowMs()));
+                .thenRun(() -> {
+                    if (answers.stream().allMatch(CompletableFuture::join)) {
+                        peer.onHeard(sentMs, loop.nowMs());
+                    } else {
+                        peer.onProbeFailed(sentMs, loop.nowMs());
+                    }
+                });
     }
 
     private CompletableFuture<Boolean> ask(Lane lane, Peer peer) {

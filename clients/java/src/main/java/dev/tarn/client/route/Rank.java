@@ -5,20 +5,22 @@ package dev.tarn.client.route;
  * a read only within a place, so it goes abroad only if no replica at home can serve it.
  */
 public final class Rank {
-    // Grades, beside those that follow from Health.
+    // Grades.
     static final int FAR = 1;
-    static final int WARMING = 6;
+    public static final int OFTEN_LATE = 2;
+    static final int EASING_IN = 4;
+    static final int UNCONNECTED = 6;
+    static final int WARMING = 8;
     /** Its cutoff is above the read's priority. A read with no better choice waits. */
-    private static final int REFUSING = 8;
+    private static final int REFUSING = 10;
 
-    static final int STALE = 10;
-    static final int SILENT = 12;
-    static final int DOWN = 14;
-
+    static final int STALE = 12;
+    static final int STALLED = 14;
+    static final int FAILED = 16;
     private static final int GRADES = 32;
 
     // Places.
-    static final int HOME = 0;
+    public static final int HOME = 0;
     public static final int ABROAD = GRADES;
     /** The server or our region is drained, or the replica lags and the control state blames our region. */
     static final int HOME_AVOIDED = 2 * GRADES;
@@ -32,17 +34,6 @@ public final class Rank {
     public static final int NONE = Integer.MAX_VALUE;
 
     private Rank() {}
-
-    static int grade(Health health) {
-        return switch (health) {
-            case WELL -> 0;
-            case SLOW -> 2;
-            case NEW -> 4;
-            case STALE -> STALE;
-            case SILENT -> SILENT;
-            case DOWN -> DOWN;
-        };
-    }
 
     public static int place(int rank) {
         return rank & -GRADES;

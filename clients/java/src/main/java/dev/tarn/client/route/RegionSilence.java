@@ -13,6 +13,7 @@ final class RegionSilence {
 
     private volatile long sinceMs = NEVER;
     private volatile long askedMs = Long.MIN_VALUE;
+    private volatile long answeredMs = Long.MIN_VALUE;
     private volatile boolean asking;
 
     /** One of the region's servers owes an answer to a get, and says nothing. */
@@ -45,8 +46,14 @@ final class RegionSilence {
     synchronized void onCallEnded(boolean answered, long nowMs) {
         if (answered && sinceMs != NEVER) {
             sinceMs = nowMs + ASK_GAP_MS;
+            answeredMs = nowMs;
         }
         asking = false;
+    }
+
+    /** Whether a call has lately been answered, though no get was. */
+    boolean looksOverloaded(long nowMs) {
+        return nowMs - 2 * ASK_GAP_MS < answeredMs;
     }
 
     /** Whether no get has been answered for so long, and no call for half of that. */

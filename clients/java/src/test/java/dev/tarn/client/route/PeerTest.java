@@ -3,33 +3,38 @@ package dev.tarn.client.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Server;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PeerTest {
+    private final List<Peer> watched = new ArrayList<>();
+    private final Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), watched::add);
+
     @Test
     void anOverdueCallThatIsLostLeavesNoBacklog() {
-        Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), suspect -> {});
-        peer.inFlight.onSent(0);
-        peer.onOverdue(0);
-        assertThat(peer.isBacklogged(100)).isTrue();
-        peer.inFlight.onEnded(0);
-        assertThat(peer.isBacklogged(3000)).isFalse();
+        peer.onOverdue(0, 2);
+        assertThat(peer.lateForMs(100)).isEqualTo(100);
+        assertThat(watched).as("so that a probe follows").containsExactly(peer);
+        peer.onAnswered(100, 101);
+        assertThat(peer.lateForMs(3000)).isZero();
     }
 
     @Test
-    void aServerWhoseFirstAnswerAfterAnOutageIsLateIsSoonProbedAgain() {
-        Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), suspect -> {});
-        peer.suspect(Health.DOWN, 0);
-        for (long nowMs = 1_000; nowMs < 10_000; nowMs += 1_000) {
-            assertThat(peer.startProbe(nowMs)).isTrue();
-            peer.probed(false, nowMs, nowMs);
-        }
-        assertThat(peer.startProbe(10_000)).isTrue();
-        peer.probed(true, 10_000, 10_500);
-        assertThat(peer.health()).isEqualTo(Health.SLOW);
+    void answersToOldCallsEndTheSilenceButNotTheBacklog() {
+        peer.onOverdue(0, 2);
+        peer.onOverdue(50, 52);
+        peer.onAnswered(10, 100);
+        assertThat(peer.silentForMs(101)).isEqualTo(1);
+        assertThat(peer.lateForMs(101)).isEqualTo(91);
+        peer.onAnswered(50, 102);
+        assertThat(peer.isSuspect()).isFalse();
+    }
 
-        assertThat(peer.startProbe(10_550)).isTrue();
-        peer.probed(true, 10_550, 10_550);
-        assertThat(peer.health()).isEqualTo(Health.WELL);
+    @Test
+    void anyAnswerEndsAnOutageHoweverLateItIs() {
+        peer.onFailed(0);
+        peer.onAnswered(10_000, 10_500);
+        assertThat(peer.isSuspect()).isFalse();
     }
 }

@@ -10,6 +10,11 @@ public interface Lane extends Loop {
     /** As {@link Transport#get}. The future usually completes on this loop, but need not. */
     CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
 
+    /** As {@link #schedule}, and as finely as the lane can. With no delay, the replies that have arrived come first. */
+    default Timer scheduleNanos(long delayNanos, Runnable task) {
+        return schedule((delayNanos + 999_999) / 1_000_000, task);
+    }
+
     /** Whether work that is given to it now would have to wait noticeably. */
     default boolean isBehind() {
         return false;
