@@ -63,7 +63,7 @@ cp $LAB/tarn-lab-*.jar $LAB/lib/
 for file in "$CLI"/lib/*.jar; do
   rm -f "$LAB/lib/${file##*/}"
 done
-rm -f build/lib/classes.jsa
+rm -f build/lib/{classes.jsa,*.aot}
 install_jars $CLI/lib build/lib
 install_jars $LAB/lib build/lib/lab
 replace tarn build/tarn

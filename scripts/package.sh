@@ -17,7 +17,7 @@ cp -R lab/bench/workloads "dist/$lab/lab/bench"
 cp -R build/{tarn,lib,LICENSE} "dist/$name"
 rm -r "dist/$name/lib/lab"
 # A class archive fits only the JDK and the folder that it was made with.
-rm -f dist/*/lib/classes.jsa
+rm -f dist/*/lib/{classes.jsa,*.aot}
 # Only tracked files, since keys may have been made under deploy/.
 git ls-files -z README.md CHANGELOG.md deploy docs examples journal | tar --null -T - -cf - | tar -xf - -C "dist/$name"
 (cd clients && git ls-files -z python ':!python/check' | tar --null -T - -cf -) | tar -xf - -C "dist/$name"

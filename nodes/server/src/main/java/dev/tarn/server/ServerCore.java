@@ -262,6 +262,21 @@ public final class ServerCore implements CallHandler {
         });
     }
 
+    /** Completes once all of its replicas serve for the first time, or after so long. Any thread may call. */
+    CompletableFuture<Void> whenServing(long patienceMs) {
+        CompletableFuture<Void> serving = new CompletableFuture<>();
+        resources.loop().execute(() -> awaitServing(serving, resources.loop().nowMs() + patienceMs));
+        return serving;
+    }
+
+    private void awaitServing(CompletableFuture<Void> serving, long untilMs) {
+        if (replicas.allServing() || resources.loop().nowMs() >= untilMs) {
+            serving.complete(null);
+        } else {
+            resources.loop().schedule(10, () -> awaitServing(serving, untilMs));
+        }
+    }
+
     private void endWarming() {
         warming = false;
         easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;

@@ -14,6 +14,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.RunningNode;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
@@ -41,6 +42,9 @@ public final class ServerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
+    /** Replicas that take longer are being copied, or wait for the log. The others should answer, and peers may need the port. */
+    private static final long MOST_MS_CLOSED = 4_000;
+
     private static final Duration CLIENTS_LEAVE = Duration.ofSeconds(2);
     // The launcher turns both on, but not for nodes that share their cores, which would only hold each other up. A cold
     // server failed 5,689 reads as it took 22,000 a second, and warming takes up to 20 s. See journal/warm-up.md.
@@ -75,18 +79,13 @@ public final class ServerNode implements RunningNode {
                 ? gets -> Rests.between(
                         CoreAlarm.between(gets, new DefaultThreadFactory("tarn-alarm", true)), reads::hasQueueAtDisk)
                 : UnaryOperator.identity();
-        if (REHEARSES) {
-            Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
-                    cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));
-            Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
-                try {
-                    rehearsal.run(catalog, reads, WARMS_FIRST);
-                } finally {
-                    warm.complete(null);
-                }
-            });
-        }
         GetService gets = wrapping.apply(reads);
+        if (WARMS_FIRST) {
+            // Refusing gets runs at the reads' rank, and would starve the start that ends the refusals.
+            long startMs = loop.nowMs();
+            core.whenServing(MOST_MS_CLOSED).join();
+            LOG.info("Listens after waiting {} ms for its replicas", loop.nowMs() - startMs);
+        }
         RpcServer listener = RpcServer.start(
                 cluster,
                 node.listen(),
@@ -94,6 +93,17 @@ public final class ServerNode implements RunningNode {
                 new RpcServer.Services(core, gets, catalog::nameOf, lender),
                 (ThreadLoop) loop);
         parts.register(listener::close);
+        if (REHEARSES) {
+            Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
+                    cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));
+            Thread.ofPlatform().daemon().name("tarn-rehearsal").start(ThreadRank.LIVE.runs(() -> {
+                try {
+                    rehearsal.run(catalog, reads, WARMS_FIRST);
+                } finally {
+                    warm.complete(null);
+                }
+            }));
+        }
     }
 
     public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

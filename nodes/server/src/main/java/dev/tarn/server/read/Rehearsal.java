@@ -72,8 +72,6 @@ public final class Rehearsal {
     private static final long OVERLOADED_NANOS_PER_GET = 1_100_000;
     private static final int SHORT_TIMEOUT_MS = 100;
 
-    private static final long PATIENCE_MS = 10_000;
-    private static final long PATIENCE_WITHOUT_REPLICAS_MS = 2_000;
     private static final long TIMEOUT_MS = 60_000;
     private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -108,9 +106,6 @@ public final class Rehearsal {
      */
     public void run(Catalog held, ReadService real, boolean avoided) {
         try {
-            if (avoided) {
-                awaitReplicas(held);
-            }
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
             IntPredicate goesOn = avoided && compiler != null
                     ? new WarmUp(stage.loop::nowMs, compiler::getTotalCompilationTime, real::keysRead)
@@ -125,20 +120,6 @@ public final class Rehearsal {
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
-        }
-    }
-
-    /** Serving comes first, in case no other server does. */
-    private void awaitReplicas(Catalog held) {
-        long startMs = stage.loop.nowMs();
-        while (true) {
-            List<Replica> replicas = held.replicas();
-            long patienceMs = replicas.isEmpty() ? PATIENCE_WITHOUT_REPLICAS_MS : PATIENCE_MS;
-            if (stage.loop.nowMs() - startMs > patienceMs
-                    || (!replicas.isEmpty() && replicas.stream().allMatch(Replica::serving))) {
-                return;
-            }
-            Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
     }
 
