@@ -196,7 +196,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         }
     }
 
-    long rollBack() {
+    public long rollBack() {
         return await(client.admin().rollBack(name));
     }
 

@@ -39,7 +39,7 @@ final class ClientsBenchCommand extends Subcommand {
 
     @Parameters(
             paramLabel = "PART",
-            description = "overload, faults, restarts, blackout, uneven, cost, fleet, wide or lost-server."
+            description = "overload, faults, kill, arrivals, restarts, blackout, uneven, cost, fleet, wide or lost-server."
                     + " Default: all but the last two.")
     private Set<Part> parts = EnumSet.range(Part.OVERLOAD, Part.FLEET);
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Many clients behind a few of a load's drivers. Each read goes to one of them at random. */
@@ -19,6 +20,7 @@ public final class ClientCrowd {
     private final String dataset;
     private final Duration timeout;
     private volatile Moments moments = new Moments();
+    private volatile Supplier<Session> sessions = Session::new;
 
     public ClientCrowd(List<TarnClient> clients, String dataset, Duration timeout) {
         this.clients = clients;
@@ -29,6 +31,10 @@ public final class ClientCrowd {
     ClientCrowd with(ClientCrowd others) {
         return new ClientCrowd(
                 Stream.concat(clients.stream(), others.clients.stream()).toList(), dataset, timeout);
+    }
+
+    void takeSessionsFrom(Supplier<Session> source) {
+        sessions = source;
     }
 
     /** Starts to count its reads anew. */
@@ -95,7 +101,7 @@ public final class ClientCrowd {
 
         @Override
         public void startSession() {
-            options = ReadOptions.in(new Session()).withTimeout(timeout);
+            options = ReadOptions.in(sessions.get()).withTimeout(timeout);
         }
     }
 }

@@ -140,6 +140,20 @@ final class ClientRig implements AutoCloseable {
         return client;
     }
 
+    /** In the last region, which is ours if there is only one. */
+    TarnClient connectAbroad() {
+        return TarnClient.connect(cluster.config(), cluster.config().nodes().getLast().region(), 1);
+    }
+
+    /** Of a second version, which it leaves to the caller to commit. */
+    TarnTarget.Written writePush() {
+        return target.writePush(new Corpus(workload()), 2);
+    }
+
+    void rollBack() {
+        target.rollBack();
+    }
+
     ClientCrowd crowd(int size, Duration timeout) {
         return new ClientCrowd(
                 IntStream.range(0, size).parallel().mapToObj(_ -> connect()).toList(), DATASET, timeout);

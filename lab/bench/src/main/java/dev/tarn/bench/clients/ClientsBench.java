@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.tarn.bench.Load;
+import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.clients.ClientCrowd.Calls;
 import dev.tarn.bench.clients.Episode.Reads;
@@ -56,6 +57,9 @@ public final class ClientsBench {
     public enum Part {
         OVERLOAD,
         FAULTS,
+        /** Of the faults, only a kill. */
+        KILL,
+        ARRIVALS,
         RESTARTS,
         BLACKOUT,
         UNEVEN,
@@ -129,7 +133,7 @@ public final class ClientsBench {
             if (parts.contains(Part.OVERLOAD)) {
                 plan.crowds().forEach(bench::overload);
             }
-            if (parts.contains(Part.FAULTS) || parts.contains(Part.RESTARTS)) {
+            if (!Collections.disjoint(parts, EnumSet.range(Part.FAULTS, Part.RESTARTS))) {
                 bench.faults(parts);
             }
             if (parts.contains(Part.BLACKOUT)) {
@@ -257,6 +261,15 @@ public final class ClientsBench {
         warmUp(crowd, rate);
         LocalNode victim = rig.servers.getFirst();
         during("well", crowd, rate, () -> {});
+        if (parts.contains(Part.ARRIVALS)) {
+            arrivals(crowd, rate);
+        }
+        if (parts.contains(Part.KILL) && !parts.contains(Part.FAULTS)) {
+            during("killed", crowd, rate, victim::kill);
+            if (parts.contains(Part.RESTARTS) || parts.contains(Part.BLACKOUT)) {
+                rig.cluster.up();
+            }
+        }
         if (parts.contains(Part.FAULTS)) {
             during("half more readers come and go", crowd, rate, () -> visit(rate / 2));
             during("paused", crowd, rate, () -> stall(victim, FAULT, Duration.ZERO));
@@ -284,14 +297,32 @@ public final class ClientsBench {
         visitors.close();
     }
 
-    /** At a low rate, and then at a quarter of the peak if that is known. */
+    /** A lost region's readers come with the sessions that they began there, as a version is swapped in and then rolled back. */
+    private void arrivals(ClientCrowd crowd, double rate) {
+        TarnTarget.Written push = rig.writePush();
+        during("readers arrive in a swap", crowd, rate, () -> arrive(rate / 2, push::commit));
+        during("readers arrive in a rollback", crowd, rate, () -> arrive(rate / 2, rig::rollBack));
+    }
+
+    private void arrive(double rate, Runnable change) {
+        ClientCrowd visitors = rig.crowd(FAULT_CLIENTS / 2, TIMEOUT);
+        try (SessionsAbroad sessions = new SessionsAbroad(rig.connectAbroad(), rig.workload())) {
+            visitors.takeSessionsFrom(sessions);
+            Load load = rig.load(visitors, rate(rate), "seconds = " + Load.WINDOW_SECONDS);
+            FutureTask<Boolean> changing = new FutureTask<>(change, true);
+            Reads reads = Reads.of(ClientRig.run(load, List.of(changing)));
+            Futures.getUnchecked(changing);
+            scorecard.addVisitors(reads);
+            print("  the readers that came: %s. %s %s", reads.text(), visitors.moments().worst(), visitors.moments().errors());
+        }
+        visitors.close();
+    }
+
+    /** At a quarter of the peak if that is known, and otherwise at a low rate. */
     private void blackout() {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
-        blackout("all servers restart", crowd, firstRate / 4);
-        if (heldPeak > firstRate) {
-            blackout("all servers restart at a quarter of the peak", crowd, heldPeak / 4);
-        }
+        blackout("all servers restart", crowd, Math.max(heldPeak, firstRate) / 4);
     }
 
     private void blackout(String name, ClientCrowd crowd, double rate) {
@@ -301,7 +332,9 @@ public final class ClientsBench {
             rig.cluster.up();
         });
         double seconds = Math.max(0, crowd.moments().lastFailure() - FAULT_BEGINS.toSeconds());
-        print("    At %,.0f/s, the last read that failed was sent %.1f s after the kill", rate, seconds);
+        print(
+                "    At %,.0f/s, most reads were answered from %.1f s after the kill, and the last that failed was sent at %.1f",
+                rate, crowd.moments().lastOut() - FAULT_BEGINS.toSeconds(), seconds);
         scorecard.addBlackout(episode, seconds);
     }
 

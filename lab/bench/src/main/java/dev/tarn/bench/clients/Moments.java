@@ -67,6 +67,11 @@ final class Moments {
         return last(at -> failed.get(at) > 0);
     }
 
+    /** The same for the last moment in which most reads did. */
+    double lastOut() {
+        return last(at -> failed.get(at) > quick.get(at) + slow.get(at));
+    }
+
     /** The same for the last moment in which reads were sent faster than that. */
     double lastAbove(double perSecond) {
         return last(at -> PER_SECOND * (quick.get(at) + slow.get(at) + failed.get(at)) > perSecond);

@@ -14,10 +14,15 @@ final class Scorecard {
 
     /** Of an episode in which no read may be slow or fail. */
     void addFault(Episode episode) {
-        keep("worst_p99_ms", episode.crowd().p99Ms(), Math::max);
-        sums.merge("failed", episode.crowd().failed(), Long::sum);
-        sums.merge("late", episode.crowd().late(), Long::sum);
+        addVisitors(episode.crowd());
         addQuiet(episode);
+    }
+
+    /** They count as the crowd does. */
+    void addVisitors(Episode.Reads reads) {
+        keep("worst_p99_ms", reads.p99Ms(), Math::max);
+        sums.merge("failed", reads.failed(), Long::sum);
+        sums.merge("late", reads.late(), Long::sum);
     }
 
     /** The crowd's excess is meant to fail, so only the quiet reader's figures count. */
