@@ -7,23 +7,23 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
- * Sessions that have just read the busiest keys in another region. Whenever that region is ahead with a version or a write, a reader
+ * Sessions that have just written and read in another region. Whenever that region is ahead with a version or a write, a reader
  * that brings one here asks for what our servers don't have yet.
  */
 final class SessionsAbroad implements Supplier<Session>, AutoCloseable {
     private static final Duration GAP = Duration.ofMillis(20);
-    private static final int KEYS = 50;
 
     private final TarnClient client;
     private final RawDataset dataset;
-    private final List<byte[]> keys;
+    private final Corpus corpus;
     private final CompletableFuture<Void> reading;
     private volatile String token;
     private volatile boolean closed;
@@ -32,21 +32,25 @@ final class SessionsAbroad implements Supplier<Session>, AutoCloseable {
     SessionsAbroad(TarnClient client, Workload workload) {
         this.client = client;
         dataset = client.raw(ClientRig.DATASET);
-        keys = LongStream.range(0, KEYS).mapToObj(new Corpus(workload)::keyOf).toList();
-        token = read();
+        corpus = new Corpus(workload);
+        token = begin();
         reading = CompletableFuture.runAsync(
                 () -> {
                     while (!closed) {
-                        token = read();
+                        token = begin();
                         Uninterruptibles.sleepUninterruptibly(GAP);
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
     }
 
-    private String read() {
+    private String begin() {
         Session session = new Session();
-        dataset.getAllAsync(keys, ReadOptions.in(session)).join();
+        long number = ThreadLocalRandom.current().nextLong(corpus.keys());
+        byte[] key = corpus.keyOf(number);
+        // A write's tag is negative.
+        dataset.writeAsync(List.of(Write.put(key, corpus.value(number, -1))), session).join().requireSaved();
+        dataset.getAllAsync(List.of(key), ReadOptions.in(session)).join();
         return session.token();
     }
 
@@ -55,7 +59,7 @@ final class SessionsAbroad implements Supplier<Session>, AutoCloseable {
         return Session.fromToken(token);
     }
 
-    /** Throws if a read there failed. */
+    /** Throws if a request there failed. */
     @Override
     public void close() {
         closed = true;

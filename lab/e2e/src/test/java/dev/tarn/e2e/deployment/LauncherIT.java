@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,21 +40,46 @@ class LauncherIT {
     }
 
     @Test
-    void aServerStartsFromTheInstallationsClassArchiveOrElseWithoutIt() throws IOException {
+    void aServerStartsFromACacheOnlyIfThatFitsItsCodeAndElseFromTheClassArchiveOrWithout() throws IOException {
         Path launcher = Files.copy(Installation.launcher(), temp.resolve("tarn"), StandardCopyOption.COPY_ATTRIBUTES);
         Path lib = Files.createDirectory(temp.resolve("lib"));
         for (Path file : MoreFiles.listFiles(Installation.home().resolve("lib"))) {
-            Files.createSymbolicLink(lib.resolve(file.getFileName()), file);
+            if (!file.toString().endsWith(".aot")) {
+                Files.createSymbolicLink(lib.resolve(file.getFileName()), file);
+            }
         }
         Files.deleteIfExists(lib.resolve("classes.jsa"));
         Path damaged = Files.writeString(lib.resolve("classes.jsa"), "No archive");
 
+        String fromArchive = "-XX:SharedArchiveFile=" + damaged.toRealPath();
+        assertThat(flagsOfServer(launcher, "", "")).contains(fromArchive);
+
+        // The JVM prints its flags and stops, so nothing is trained.
+        Matcher named = Pattern.compile("AOTCacheOutput=(\\S+)")
+                .matcher(flagsOfServer(launcher, "" + lib.toRealPath(), " -XX:+PrintVMOptions -XX:+NoSuchFlag"));
+        assertThat(named.find()).isTrue();
+        Path cache = Files.writeString(Path.of(named.group(1).replace("'", "")), "No cache");
+        assertThat(flagsOfServer(launcher, "", "")).contains("-XX:AOTCache=" + cache);
+
+        // JDK 25 would run the old code from the cache.
+        Path jar = MoreFiles.listFiles(lib).stream()
+                .filter(file -> file.getFileName().toString().startsWith("tarn-server-"))
+                .findFirst()
+                .orElseThrow();
+        byte[] code = Files.readAllBytes(jar);
+        Files.delete(jar);
+        Files.write(jar, Arrays.copyOf(code, code.length + 1));
+        assertThat(flagsOfServer(launcher, "", "")).contains(fromArchive).doesNotContain("AOTCache");
+    }
+
+    private static String flagsOfServer(Path launcher, String training, String refusedFlags) {
         ProcessBuilder command = new ProcessBuilder(launcher.toString(), "server", "--help");
         command.environment().keySet().removeAll(Set.of("TARN_CROWDED", "TARN_CLASS_ARCHIVE"));
-        command.environment().put("TARN_JAVA_OPTS", "-Xmx64m -XX:+PrintCommandLineFlags");
+        command.environment().put("TARN_TRAINING", training);
+        command.environment().put("TARN_JAVA_OPTS", "-Xmx64m -XX:+PrintCommandLineFlags" + refusedFlags);
         CommandResult result = CommandRunner.run(command, "");
-        assertThat(result.exitCode()).isZero();
-        assertThat(result.stderr()).contains("-XX:SharedArchiveFile=" + damaged.toRealPath());
+        assertThat(result.exitCode()).isEqualTo(refusedFlags.isEmpty() ? 0 : 1);
+        return result.stdout() + result.stderr();
     }
 
     @Test
