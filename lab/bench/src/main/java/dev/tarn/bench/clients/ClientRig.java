@@ -24,6 +24,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,14 +37,13 @@ final class ClientRig implements AutoCloseable {
             value_bytes = 1024
             batch_keys = 100
             reads_per_second = 1000
-            writes_per_second = 100
             warmup_seconds = 0
             """;
 
     static final String REGION = Layout.REGIONS.getFirst();
     static final Duration TIMEOUT = Duration.ofMillis(100);
 
-    private static final int SERVERS = 3;
+    private static final int HEAVY_BYTES_PER_SECOND = 10_000_000;
     private static final int DATA_BYTES = 100_000 * 1024;
     /** With fewer cores, the quiet reader shares those of the log. */
     private static final int CORES_FOR_QUIET_READER = 10;
@@ -66,8 +66,10 @@ final class ClientRig implements AutoCloseable {
     private final List<TarnClient> clients = new CopyOnWriteArrayList<>();
     private final TarnTarget target;
 
-    ClientRig(Path dir, Layout layout, ClientsBench.Plan plan) throws IOException, GeneralSecurityException {
-        int serverCores = plan.serverCores();
+    /** @param whole whether to measure all servers of all regions instead, under a heavy stream */
+    ClientRig(Path dir, Layout layout, ClientsBench.Plan plan, boolean whole) throws IOException, GeneralSecurityException {
+        Predicate<NodeConfig> measured = node -> node.role() == Role.SERVER && (whole || node.region().equals(REGION));
+        int serverCores = whole ? Math.max(1, all.size() * 9 / 16) : plan.serverCores();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
         int quietEnd = supportEnd + (all.size() < CORES_FOR_QUIET_READER ? 0 : 2);
         List<Integer> support = all.subList(serverCores, supportEnd);
@@ -80,14 +82,14 @@ final class ClientRig implements AutoCloseable {
         cluster = LocalCluster.create(
                 dir,
                 layout,
-                full -> plan.tls() ? withoutSpares(full).securedBy(dir.resolve("security")) : withoutSpares(full));
+                full -> plan.tls() ? withoutSpares(full, measured).securedBy(dir.resolve("security")) : withoutSpares(full, measured));
         cluster.tieToThisProcess();
         if (plan.tls()) {
             new Authority(cluster.config()).init();
         }
-        servers = cluster.nodes(ClientRig::isMeasured);
+        servers = cluster.nodes(measured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(rest))));
-        for (int i = 0; i < SERVERS; i++) {
+        for (int i = 0; i < servers.size(); i++) {
             servers.get(i).setOptions(FULL_SPEED.pinnedTo("" + all.get(i % serverCores)));
         }
         cluster.up();
@@ -95,12 +97,13 @@ final class ClientRig implements AutoCloseable {
         // Larger values make no more bytes in all, so that a rebuild takes as long.
         dataSettings = List.of(
                 "seed = " + plan.seed(),
+                "writes_per_second = " + (whole ? HEAVY_BYTES_PER_SECOND / plan.valueBytes() : 100),
                 "value_bytes = " + plan.valueBytes(),
                 "keys = " + Math.min(100_000, DATA_BYTES / plan.valueBytes()));
         target = fill(DATASET, workload());
         fill(QuietReader.DATASET, QuietReader.workload(plan.valueBytes(), plan.seed(), 0))
                 .close();
-        for (LocalNode node : cluster.nodes(node -> !isMeasured(node))) {
+        for (LocalNode node : cluster.nodes(measured.negate())) {
             node.process().ifPresent(process -> Cores.pin(process, support));
         }
         quiet = new QuietReader(cluster.file(), plan.valueBytes(), plan.seed(), quietCpus);
@@ -119,15 +122,11 @@ final class ClientRig implements AutoCloseable {
                 DATA, Stream.concat(dataSettings.stream(), Stream.of(settings)).toArray(String[]::new));
     }
 
-    private static boolean isMeasured(NodeConfig node) {
-        return node.role() == Role.SERVER && node.region().equals(REGION);
-    }
-
-    private static ClusterConfig withoutSpares(ClusterConfig full) {
+    private static ClusterConfig withoutSpares(ClusterConfig full, Predicate<NodeConfig> measured) {
         return new ClusterConfig(
                 full.id(),
                 full.nodes().stream()
-                        .filter(node -> isMeasured(node)
+                        .filter(node -> measured.test(node)
                                 || node.equals(
                                         full.nodes(node.role(), node.region()).getFirst()))
                         .toList());

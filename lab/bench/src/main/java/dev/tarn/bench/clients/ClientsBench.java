@@ -27,6 +27,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -65,6 +66,7 @@ public final class ClientsBench {
         UNEVEN,
         COST,
         FLEET,
+        POWER_CUT,
         WIDE,
         LOST_SERVER;
 
@@ -118,10 +120,19 @@ public final class ClientsBench {
         if (parts.contains(Part.FLEET)) {
             LargeRegion.run(dir.resolve("fleet"), out);
         }
-        if (Collections.disjoint(parts, Part.ofRig())) {
-            return Map.of();
+        Map<String, Object> figures = new LinkedHashMap<>();
+        if (parts.contains(Part.POWER_CUT)) {
+            try (ClientRig rig = new ClientRig(dir.resolve("whole"), Layout.onFreePorts(3, 6), plan, true)) {
+                ClientsBench bench = new ClientsBench(rig, plan, out);
+                ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
+                bench.blackout("all nodes restart", crowd, bench.firstRate / 4, rig.cluster.nodes());
+                figures.put("power_cut", bench.scorecard.figures());
+            }
         }
-        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, plan)) {
+        if (Collections.disjoint(parts, Part.ofRig())) {
+            return figures;
+        }
+        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, plan, false)) {
             ClientsBench bench = new ClientsBench(rig, plan, out);
             bench.warmUp();
             if (parts.contains(Part.COST)) {
@@ -139,7 +150,8 @@ public final class ClientsBench {
             if (parts.contains(Part.BLACKOUT)) {
                 bench.blackout();
             }
-            return bench.scorecard.figures();
+            figures.putAll(bench.scorecard.figures());
+            return figures;
         }
     }
 
@@ -322,13 +334,13 @@ public final class ClientsBench {
     private void blackout() {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
-        blackout("all servers restart", crowd, Math.max(heldPeak, firstRate) / 4);
+        blackout("all servers restart", crowd, Math.max(heldPeak, firstRate) / 4, rig.servers);
     }
 
-    private void blackout(String name, ClientCrowd crowd, double rate) {
+    private void blackout(String name, ClientCrowd crowd, double rate, List<LocalNode> nodes) {
         warmUp(crowd, rate);
         Episode episode = run(name, crowd, rate, () -> {
-            rig.cluster.kill(rig.servers);
+            rig.cluster.kill(nodes);
             rig.cluster.up();
         });
         double seconds = Math.max(0, crowd.moments().lastFailure() - FAULT_BEGINS.toSeconds());
