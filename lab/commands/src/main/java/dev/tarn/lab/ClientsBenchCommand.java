@@ -39,8 +39,9 @@ final class ClientsBenchCommand extends Subcommand {
 
     @Parameters(
             paramLabel = "PART",
-            description = "overload, faults, kill, arrivals, restarts, blackout, uneven, cost, fleet, power-cut, wide or lost-server."
-                    + " Default: all but the last three.")
+            description =
+                    "overload, faults, kill, arrivals, restarts, blackout, uneven, cost, fleet, power-cut, wide or lost-server."
+                            + " Default: all but the last three.")
     private Set<Part> parts = EnumSet.range(Part.OVERLOAD, Part.FLEET);
 
     @Option(names = "--clients", paramLabel = "N", split = ",", description = "For the overload. Default: 100,1000.")

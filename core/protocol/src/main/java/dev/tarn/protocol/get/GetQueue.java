@@ -101,7 +101,7 @@ public final class GetQueue<G extends Line.Get> {
         return waiting.isEmpty();
     }
 
-    /** @param prefix a hash of the dataset and the prefix, or {@link #NO_PREFIX} */
+    /** Queues a get. Its prefix is a hash of the dataset and the prefix, or {@link #NO_PREFIX}. */
     public void add(G get, long datasetId, long prefix, long nowNanos) {
         Tenant tenant = tenantOf(datasetId, prefix, nowNanos);
         tenant.line.add(get, nowNanos);

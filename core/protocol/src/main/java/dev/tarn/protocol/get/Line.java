@@ -78,7 +78,7 @@ public final class Line<G extends Line.Get> {
     private boolean beganLong;
     private double load;
 
-    /** @param refuse takes each get that will not be answered */
+    /** Starts empty. Each get that will not be answered goes to {@code refuse}. */
     public Line(Consumer<G> refuse, long nowNanos) {
         this.refuse = refuse;
         polledNanos = nowNanos;

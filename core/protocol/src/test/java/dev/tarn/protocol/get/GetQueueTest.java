@@ -23,7 +23,7 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     private final List<Source> sources = new ArrayList<>();
     private long nowNanos;
 
-    private final class Source {
+    final class Source {
         final TreeMap<Long, Integer> cutoffs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
         final long dataset;
         final long prefix;

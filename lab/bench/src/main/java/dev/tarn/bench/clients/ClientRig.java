@@ -66,9 +66,11 @@ final class ClientRig implements AutoCloseable {
     private final List<TarnClient> clients = new CopyOnWriteArrayList<>();
     private final TarnTarget target;
 
-    /** @param whole whether to measure all servers of all regions instead, under a heavy stream */
-    ClientRig(Path dir, Layout layout, ClientsBench.Plan plan, boolean whole) throws IOException, GeneralSecurityException {
-        Predicate<NodeConfig> measured = node -> node.role() == Role.SERVER && (whole || node.region().equals(REGION));
+    /** With {@code whole}, all servers of all regions are measured instead, under a heavy stream. */
+    ClientRig(Path dir, Layout layout, ClientsBench.Plan plan, boolean whole)
+            throws IOException, GeneralSecurityException {
+        Predicate<NodeConfig> measured =
+                node -> node.role() == Role.SERVER && (whole || node.region().equals(REGION));
         int serverCores = whole ? Math.max(1, all.size() * 9 / 16) : plan.serverCores();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
         int quietEnd = supportEnd + (all.size() < CORES_FOR_QUIET_READER ? 0 : 2);
@@ -82,7 +84,9 @@ final class ClientRig implements AutoCloseable {
         cluster = LocalCluster.create(
                 dir,
                 layout,
-                full -> plan.tls() ? withoutSpares(full, measured).securedBy(dir.resolve("security")) : withoutSpares(full, measured));
+                full -> plan.tls()
+                        ? withoutSpares(full, measured).securedBy(dir.resolve("security"))
+                        : withoutSpares(full, measured));
         cluster.tieToThisProcess();
         if (plan.tls()) {
             new Authority(cluster.config()).init();
@@ -141,7 +145,8 @@ final class ClientRig implements AutoCloseable {
 
     /** In the last region, which is ours if there is only one. */
     TarnClient connectAbroad() {
-        return TarnClient.connect(cluster.config(), cluster.config().nodes().getLast().region(), 1);
+        return TarnClient.connect(
+                cluster.config(), cluster.config().nodes().getLast().region(), 1);
     }
 
     /** Of a second version, which it leaves to the caller to commit. */

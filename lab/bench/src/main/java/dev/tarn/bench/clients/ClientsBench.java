@@ -325,7 +325,9 @@ public final class ClientsBench {
             Reads reads = Reads.of(ClientRig.run(load, List.of(changing)));
             Futures.getUnchecked(changing);
             scorecard.addVisitors(reads);
-            print("  the readers that came: %s. %s %s", reads.text(), visitors.moments().worst(), visitors.moments().errors());
+            print(
+                    "  the readers that came: %s. %s %s",
+                    reads.text(), visitors.moments().worst(), visitors.moments().errors());
         }
         visitors.close();
     }

@@ -49,7 +49,9 @@ final class SessionsAbroad implements Supplier<Session>, AutoCloseable {
         long number = ThreadLocalRandom.current().nextLong(corpus.keys());
         byte[] key = corpus.keyOf(number);
         // A write's tag is negative.
-        dataset.writeAsync(List.of(Write.put(key, corpus.value(number, -1))), session).join().requireSaved();
+        dataset.writeAsync(List.of(Write.put(key, corpus.value(number, -1))), session)
+                .join()
+                .requireSaved();
         dataset.getAllAsync(List.of(key), ReadOptions.in(session)).join();
         return session.token();
     }

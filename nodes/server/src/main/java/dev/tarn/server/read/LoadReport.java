@@ -7,34 +7,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers one reply's {@link ServerLoad}. Each method counts the time since the last call. */
 final class LoadReport {
-    private static final LongSupplier UNTRACED = () -> 0;
+    /** Null unless the get is traced. */
+    private final @Nullable LongSupplier clock;
 
-    private final LongSupplier clock;
     private int cutoff;
     private boolean ofPrefix;
     private long lapNanos;
     private long queueNanos;
     private long diskNanos;
 
-    LoadReport(int cutoff, boolean ofPrefix, long queueNanos, LongSupplier clock) {
+    LoadReport(int cutoff, boolean ofPrefix, long queueNanos, @Nullable LongSupplier clock) {
         this.cutoff = cutoff;
         this.ofPrefix = ofPrefix;
         this.queueNanos = queueNanos;
         this.clock = clock;
-        lapNanos = clock.getAsLong();
+        lapNanos = clock == null ? 0 : clock.getAsLong();
     }
 
     /** Null if the reply is to say nothing of the server's load. */
     static @Nullable LoadReport of(int priority, int cutoff, boolean ofPrefix, long waitedNanos) {
         return priority == Priority.NONE || (cutoff == 0 && waitedNanos < ServerLoad.LEAST_WAIT_NANOS)
                 ? null
-                : new LoadReport(cutoff, ofPrefix, waitedNanos, UNTRACED);
+                : new LoadReport(cutoff, ofPrefix, waitedNanos, null);
     }
 
     /** Adds what a second line says: its wait, and its cutoff for the whole dataset if that is higher. */
     LoadReport after(int other, long waitedNanos) {
         // A traced read's own clock counts that wait.
-        queueNanos += clock.equals(UNTRACED) ? waitedNanos : 0;
+        queueNanos += clock == null ? waitedNanos : 0;
         ofPrefix &= cutoff > other;
         cutoff = Math.max(cutoff, other);
         return this;
@@ -54,7 +54,7 @@ final class LoadReport {
 
     private long lap() {
         long startNanos = lapNanos;
-        lapNanos = clock.getAsLong();
+        lapNanos = clock == null ? 0 : clock.getAsLong();
         return lapNanos - startNanos;
     }
 
