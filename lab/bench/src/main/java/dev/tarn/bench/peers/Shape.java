@@ -165,7 +165,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 0,
                 SESSION_READS,
                 0,
-                has(Trait.FAN_OUT) ? FAN_OUT_WRITES_PER_SECOND : WRITES_PER_SECOND,
+                has(Trait.FAN_OUT) || has(Trait.MANY_SERVERS) ? FAN_OUT_WRITES_PER_SECOND : WRITES_PER_SECOND,
                 0,
                 1,
                 List.of(),
