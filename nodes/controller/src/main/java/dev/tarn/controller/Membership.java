@@ -28,6 +28,7 @@ final class Membership {
 
     private static final long GONE_AFTER_MS = 30_000;
     private static final long CALM_AFTER_MS = 5_000;
+    private static final long JUDGE_STRAIN_MS = 2_000;
     private static final long FRESH_LAG_MS = 10_000;
 
     /** With this share of the servers down, the cause is likelier the network or the power than the servers. */
@@ -37,6 +38,7 @@ final class Membership {
     private final Map<String, Member> members = new LinkedHashMap<>();
     private long watchingSinceMs;
     private long patientUntilMs;
+    private long strainJudgedMs = Freshness.NEVER;
 
     private record ReplicaId(long datasetId, int partition) {}
 
@@ -172,8 +174,11 @@ final class Membership {
     /** Judges the silent and the strained, and returns whether any verdict changed. */
     boolean expire(long nowMs) {
         boolean changed = false;
+        // Among 1,500 busy servers one calms down at every tick, and each verdict costs a plan. So they come together.
+        boolean judgesStrain = nowMs - strainJudgedMs >= JUDGE_STRAIN_MS;
+        strainJudgedMs = judgesStrain ? nowMs : strainJudgedMs;
         for (Member member : members.values()) {
-            if (member.strainedMs != Freshness.NEVER && nowMs - member.strainedMs > CALM_AFTER_MS) {
+            if (judgesStrain && member.strainedMs != Freshness.NEVER && nowMs - member.strainedMs > CALM_AFTER_MS) {
                 member.strainedMs = Freshness.NEVER;
                 changed = true;
             }

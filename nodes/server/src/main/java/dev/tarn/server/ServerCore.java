@@ -306,8 +306,9 @@ public final class ServerCore implements CallHandler {
                 copying || embedded.aboveFloor(),
                 resources.loop().nowMs());
         boolean lagging = replicas.holdsStreamUp();
-        FairExecutor.giveWay(resources.bulk().work(), lagging);
-        FairExecutor.giveWay(resources.slowWork(), lagging);
+        boolean giveWay = lagging && !replicas.prolongsOutage();
+        FairExecutor.giveWay(resources.bulk().work(), giveWay);
+        FairExecutor.giveWay(resources.slowWork(), giveWay);
         // Copies at the budget's floor would take as much if the controller admitted fewer.
         strained = slowed || (lagging && copying);
         Budget.Load load =

@@ -154,7 +154,7 @@ final class Leaders {
     private static int unfitness(Line line, Node node) {
         if (line.isNew() || line.serving(node)) {
             // A cold leader holds its followers back, and sessions' reads then crowd on the replica that is ahead.
-            return node.host.drained() || (!line.isNew() && line.warming(node)) ? FIT + 1 : FIT;
+            return node.host.drained() || (!line.isNew() && node.warming) ? FIT + 1 : FIT;
         }
         return node.up() ? FIT + 2 : FIT + 3;
     }

@@ -1,5 +1,6 @@
 package dev.tarn.controller.plan;
 
+import dev.tarn.protocol.control.States;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.Readiness.Standing;
@@ -28,6 +29,8 @@ final class Line {
     Node leaving;
 
     private final Readiness readiness;
+    private final List<Node> asked = new ArrayList<>(States.FEWEST_REPLICAS);
+    private final List<Standing> standings = new ArrayList<>(States.FEWEST_REPLICAS);
 
     Line(DraftPlacement layout, int partition, Placement before, Map<String, Node> nodes, Readiness readiness) {
         this.layout = layout;
@@ -58,12 +61,19 @@ final class Line {
         return is(node, Standing.SERVING);
     }
 
-    boolean warming(Node node) {
-        return readiness.warming(node.name());
+    boolean is(Node node, Standing standing) {
+        return node.up() && standing(node) == standing;
     }
 
-    boolean is(Node node, Standing standing) {
-        return node.up() && readiness.standing(node.name(), layout.dataset.getId(), partition) == standing;
+    /** A plan asks about each replica a dozen times, and looking up its report is most of what a plan costs. */
+    private Standing standing(Node node) {
+        int at = asked.indexOf(node);
+        if (at >= 0) {
+            return standings.get(at);
+        }
+        asked.add(node);
+        standings.add(readiness.standing(node.name(), layout.dataset.getId(), partition));
+        return standings.getLast();
     }
 
     private boolean keeps(Node node) {

@@ -8,6 +8,7 @@ final class Node {
 
     final int zone;
     final boolean strained;
+    final boolean warming;
     private final boolean shunned;
 
     int replicas;
@@ -20,6 +21,7 @@ final class Node {
         this.index = index;
         this.zone = zone;
         strained = readiness.strained(host.name());
+        warming = readiness.warming(host.name());
         shunned = readiness.shunned(host.name());
     }
 

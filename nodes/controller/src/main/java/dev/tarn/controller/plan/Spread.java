@@ -10,7 +10,8 @@ import dev.tarn.protocol.control.States;
  * @param mostWays each gives a server two more neighbours
  */
 public record Spread(int fewestServers, int mostWays) {
-    public static final Spread DEFAULT = new Spread(12, 8);
+    /** Eight ways saved no more messages than six, and cost the feed more. With six, each server leads just two blocks. */
+    public static final Spread DEFAULT = new Spread(12, 6);
 
     public static final Spread SLICES = new Spread(0, 1);
 

@@ -23,10 +23,10 @@ class ScatterTest {
     @CsvSource({
         "12,3,12,6,1",
         "12,3,48,8,3",
-        "51,3,272,16,2",
-        "150,3,7500,16,19",
-        "150,150,7500,16,19",
-        "1500,3,30000,16,8"
+        "51,3,272,12,3",
+        "150,3,7500,12,25",
+        "150,150,7500,12,25",
+        "1500,3,30000,12,10"
     })
     void aNewDatasetIsScatteredWithoutCopying(int servers, int zones, int partitions, int neighbours, int mostShared) {
         PlannedRegion region = scattered(servers, zones, partitions);
@@ -54,7 +54,7 @@ class ScatterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12,48,8,3", "51,272,16,2", "150,2400,16,6"})
+    @CsvSource({"12,48,8,3", "51,272,12,3", "150,2400,12,8"})
     void slicesAreScatteredOnlyWhenAnOperatorAsks(int servers, int partitions, int neighbours, int mostShared) {
         PlannedRegion region = new PlannedRegion(servers, 3, partitions).settle();
         region.spread = Spread.DEFAULT;

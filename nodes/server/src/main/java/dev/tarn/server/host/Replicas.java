@@ -365,6 +365,14 @@ public final class Replicas {
         return hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
     }
 
+    /** Whether a partition that it leads doesn't serve yet. A controller gives the lead to one that serves, if there is any. */
+    public boolean prolongsOutage() {
+        return hosted.values().stream()
+                .anyMatch(replica -> !replica.servesCurrentVersion()
+                        && !replica.halted()
+                        && replica.peers().isSelfHead());
+    }
+
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
         if (usesStale) {

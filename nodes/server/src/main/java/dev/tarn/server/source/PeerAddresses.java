@@ -27,7 +27,7 @@ public record PeerAddresses(Host host, Dataset dataset, int partition) {
         return !host.embedded() && head != null && head.getAddress().equals(address);
     }
 
-    boolean isSelfHead() {
+    public boolean isSelfHead() {
         return isSelf(head());
     }
 
