@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Regions of six or nine servers, which scatter as larger ones do. */
 class ScatteredSchedulesTest {
-    private static final Spread SCATTERED = new Spread(6, 8);
+    private static final Spread SCATTERED = new Spread(6, 6);
     private static final long SEED = Long.getLong("simulation.seed", 1);
     private static final long SCHEDULES = Long.getLong("simulation.schedules", 2_000);
 

@@ -28,7 +28,7 @@ public final class LostServer {
     public static final int SERVER_MB = 500;
 
     private static final int VALUE_BYTES = 15 * 1024;
-    private static final int START_KEYS_PER_CORE = 80_000;
+    private static final int START_KEYS_PER_CORE = 50_000;
     /** The second search starts from this share of the first one's result, and a rebuild runs beside it. */
     private static final double BUSY_SHARE = 0.55;
     /** The generator's own queues then lower the rate that holds. */
@@ -126,7 +126,7 @@ public final class LostServer {
             victim = killBusiest();
         } else {
             RateSearch well = new RateSearch(
-                    stage.shape().readsPerSecond(START_KEYS_PER_CORE), RateSearch.Effort.QUICK, trials::run);
+                    stage.shape().readsPerSecond(START_KEYS_PER_CORE), RateSearch.Effort.HASTY, trials::run);
             peak = (double) well.peak().worst().keysPerSecond() / stage.shape().batchKeys();
             victim = killBusiest();
             Peaks peaks = compare(well, searchWithoutControllers(peak));
@@ -154,7 +154,7 @@ public final class LostServer {
     private RateSearch searchWithoutControllers(double peak) {
         tarn.controllers().forEach(LocalNode::pause);
         try {
-            RateSearch search = new RateSearch(BUSY_SHARE * peak, RateSearch.Effort.QUICK, trials::run).alreadyWarm();
+            RateSearch search = new RateSearch(BUSY_SHARE * peak, RateSearch.Effort.HASTY, trials::run).alreadyWarm();
             search.peak();
             return search;
         } finally {

@@ -1,7 +1,14 @@
 package dev.tarn.controller.plan;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,30 +47,26 @@ final class Leaders {
     }
 
     void balance() {
-        List<Lead> leads = leads();
+        Collection<Lead> groups = groups();
+        int inBlocks = groups.stream()
+                .filter(this::isBlock)
+                .mapToInt(block -> block.lines.size())
+                .sum();
+        boolean scattered = layout.copies == States.FEWEST_REPLICAS && 2 * inBlocks > layout.lines.size();
+        List<Lead> leads = leads(groups, scattered);
+        boolean inChains = scattered || layout.lines.stream().allMatch(Line::isNew);
         boolean moved = true;
         while (moved) {
             moved = false;
             for (Lead lead : leads) {
                 moved |= handOver(lead);
             }
-        }
-        if (layout.lines.stream().allMatch(Line::isNew)) {
-            Multimap<Node, Lead> byServer = ArrayListMultimap.create();
-            leads.forEach(lead -> lead.fit.forEach(node -> byServer.put(node, lead)));
-            int fewest = byServer.keySet().stream()
-                    .mapToInt(node -> led[node.index])
-                    .min()
-                    .orElse(0);
-            leads.forEach(lead -> passOn(lead, fewest, byServer));
+            moved = moved || (inChains && passOn(leads));
         }
     }
 
-    /**
-     * Each pair of a leader and a follower costs a poll. So a block of a scattered dataset has one leader, though that leaves
-     * leads less even. A slice is too large for that, and has few such pairs anyway.
-     */
-    private List<Lead> leads() {
+    /** The lines that have the same servers, of which the same are fit to lead. */
+    private Collection<Lead> groups() {
         Map<List<Set<Node>>, Lead> blocks = new LinkedHashMap<>();
         for (Line line : layout.lines) {
             List<Node> fit = fit(line);
@@ -75,13 +78,16 @@ final class Leaders {
                         .add(line);
             }
         }
-        int inBlocks = blocks.values().stream()
-                .filter(this::isBlock)
-                .mapToInt(block -> block.lines.size())
-                .sum();
-        boolean scattered = layout.copies == States.FEWEST_REPLICAS && 2 * inBlocks > layout.lines.size();
+        return blocks.values();
+    }
+
+    /**
+     * Each pair of a leader and a follower costs a poll. So a block of a scattered dataset has one leader, though that leaves
+     * leads less even. A slice is too large for that, and has few such pairs anyway.
+     */
+    private List<Lead> leads(Collection<Lead> groups, boolean scattered) {
         List<Lead> leads = new ArrayList<>();
-        for (Lead block : blocks.values()) {
+        for (Lead block : groups) {
             if (scattered && isBlock(block)) {
                 lead(block, block.leader());
                 leads.add(block);
@@ -105,21 +111,53 @@ final class Leaders {
     }
 
     /**
-     * Between slices, leads can be evened out only through a server that is in both: it takes this lead, and hands one
-     * of its own to a third.
+     * Evens leads out between servers that share none, along a chain of servers that each take one and hand on another of the
+     * same size. Returns whether it found any chain.
      */
-    private void passOn(Lead lead, int fewest, Multimap<Node, Lead> byServer) {
-        for (Node middle : lead.fit) {
-            Node from = lead.leader();
-            if (led[from.index] > fewest + lead.lines.size() && led[from.index] > led[middle.index]) {
-                lead(lead, middle);
-                boolean passed = byServer.get(middle).stream()
-                        .filter(other -> !other.equals(lead) && other.leader().equals(middle))
-                        .anyMatch(this::handOver);
-                if (!passed) {
-                    lead(lead, from);
+    private boolean passOn(List<Lead> leads) {
+        boolean passed = false;
+        Map<Integer, List<Lead>> bySize =
+                leads.stream().collect(groupingBy(lead -> lead.lines.size(), TreeMap::new, toList()));
+        for (List<Lead> alike : bySize.values()) {
+            Map<Node, List<Lead>> byLeader = alike.stream().collect(groupingBy(Lead::leader, LinkedHashMap::new, toList()));
+            List<Node> busiestFirst = byLeader.keySet().stream()
+                    .sorted(Comparator.comparingInt(node -> -led[node.index]))
+                    .toList();
+            // Where a busier server has searched in vain, or a chain has changed the leads, the others don't search.
+            Set<Node> seen = new HashSet<>();
+            for (Node from : busiestFirst) {
+                passed |= seen.add(from) && passOn(from, byLeader, seen);
+            }
+        }
+        return passed;
+    }
+
+    private boolean passOn(Node from, Map<Node, List<Lead>> byLeader, Set<Node> seen) {
+        Map<Node, Lead> reachedBy = new HashMap<>();
+        Deque<Node> next = new ArrayDeque<>(List.of(from));
+        while (!next.isEmpty()) {
+            for (Lead lead : byLeader.getOrDefault(next.remove(), List.of())) {
+                for (Node node : lead.fit) {
+                    if (seen.add(node)) {
+                        reachedBy.put(node, lead);
+                        next.add(node);
+                        if (led[from.index] - led[node.index] > lead.lines.size()) {
+                            passAlong(reachedBy, node);
+                            return true;
+                        }
+                    }
                 }
             }
+        }
+        return false;
+    }
+
+    private void passAlong(Map<Node, Lead> reachedBy, Node last) {
+        Node to = last;
+        for (Lead lead = reachedBy.get(to); lead != null; lead = reachedBy.get(to)) {
+            Node before = lead.leader();
+            lead(lead, to);
+            to = before;
         }
     }
 

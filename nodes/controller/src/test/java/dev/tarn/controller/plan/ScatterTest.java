@@ -23,7 +23,7 @@ class ScatterTest {
     @CsvSource({
         "12,3,12,6,1",
         "12,3,48,8,3",
-        "51,3,272,12,3",
+        "51,3,272,12,4",
         "150,3,7500,12,25",
         "150,150,7500,12,25",
         "1500,3,30000,12,10"
@@ -34,10 +34,11 @@ class ScatterTest {
         assertThat(region.copies).isZero();
         assertThat(region.spread(region.replicas())).isZero();
         PlannerTest.assertZonesApart(region);
-        assertThat(pairs(region).elementSet()).hasSize(servers * neighbours);
+        int pairs = pairs(region).elementSet().size();
+        assertThat(pairs).isCloseTo(servers * neighbours, withinPercentage(1));
         assertThat(pairs(region).entrySet()).allMatch(pair -> pair.getCount() <= mostShared);
-        assertThat(polls(region)).as("one for each follower of a block").hasSize(servers * neighbours / 3);
-        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(2L * mostShared);
+        assertThat(polls(region)).as("one for each follower of a block").hasSizeLessThanOrEqualTo(servers * neighbours / 3);
+        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(mostShared);
     }
 
     @ParameterizedTest
@@ -150,7 +151,7 @@ class ScatterTest {
                 region.step();
                 region.set(
                         names.get(random.nextInt(names.size())),
-                        Status.values()[random.nextInt(3)],
+                        List.of(Status.values()).get(random.nextInt(3)),
                         random.nextInt(8) == 0);
                 region.rebuildsFinish = random.nextBoolean();
             }

@@ -1,5 +1,6 @@
 package dev.tarn.server.work;
 
+import java.util.Arrays;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -93,7 +94,7 @@ public final class Budget {
         if (unlimited || use == Use.RESCUE) {
             return step.get();
         }
-        FairQueue<Runnable> queue = lines[use.ordinal() - Use.ENDANGERED.ordinal()].waiting;
+        FairQueue<Runnable> queue = Arrays.stream(lines).filter(line -> line.use == use).findFirst().orElseThrow().waiting;
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         Runnable admit = () -> turn.complete(true);
         Loop.Timer timer = loop.schedule(patienceMs, () -> {
