@@ -43,7 +43,7 @@ public final class RecordCorpus {
         load(target, keys, 0, compress);
     }
 
-    /** @param partitions 0 for the default */
+    /** The same with so many partitions, or 0 for the default. */
     public void load(TarnTarget target, int keys, int partitions, boolean compress) {
         target.create(DatasetSpec.newBuilder().addKeyColumns(KEY_COLUMN).setPartitions(partitions), SCHEMA);
         target.push(keys, number -> value(number, 1), compress);

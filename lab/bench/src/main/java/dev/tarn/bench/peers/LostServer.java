@@ -67,7 +67,7 @@ public final class LostServer {
         }
     }
 
-    /** @param rebuildP99Ms of the worst window of reads beside it */
+    /** The p99 is that of the worst window of reads beside it. */
     public record Rebuild(
             long rebuildMb,
             long rebuildMbPerSecond,

@@ -3,20 +3,20 @@ package dev.tarn.controller.plan;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.tarn.protocol.control.States;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Orders the lines of one dataset: the fit before the unfit, and about as many leaders on each server. */
 final class Leaders {
@@ -119,7 +119,8 @@ final class Leaders {
         Map<Integer, List<Lead>> bySize =
                 leads.stream().collect(groupingBy(lead -> lead.lines.size(), TreeMap::new, toList()));
         for (List<Lead> alike : bySize.values()) {
-            Map<Node, List<Lead>> byLeader = alike.stream().collect(groupingBy(Lead::leader, LinkedHashMap::new, toList()));
+            Map<Node, List<Lead>> byLeader =
+                    alike.stream().collect(groupingBy(Lead::leader, LinkedHashMap::new, toList()));
             List<Node> busiestFirst = byLeader.keySet().stream()
                     .sorted(Comparator.comparingInt(node -> -led[node.index]))
                     .toList();

@@ -1,11 +1,11 @@
 package dev.tarn.controller.plan;
 
-import dev.tarn.protocol.control.States;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.Readiness.Standing;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Rewrites;
 import java.util.ArrayList;
 import java.util.Collections;

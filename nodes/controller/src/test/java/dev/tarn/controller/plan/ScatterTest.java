@@ -37,7 +37,9 @@ class ScatterTest {
         int pairs = pairs(region).elementSet().size();
         assertThat(pairs).isCloseTo(servers * neighbours, withinPercentage(1));
         assertThat(pairs(region).entrySet()).allMatch(pair -> pair.getCount() <= mostShared);
-        assertThat(polls(region)).as("one for each follower of a block").hasSizeLessThanOrEqualTo(servers * neighbours / 3);
+        assertThat(polls(region))
+                .as("one for each follower of a block")
+                .hasSizeLessThanOrEqualTo(servers * neighbours / 3);
         assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(mostShared);
     }
 

@@ -1,9 +1,9 @@
 package dev.tarn.server.work;
 
-import java.util.Arrays;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +94,8 @@ public final class Budget {
         if (unlimited || use == Use.RESCUE) {
             return step.get();
         }
-        FairQueue<Runnable> queue = Arrays.stream(lines).filter(line -> line.use == use).findFirst().orElseThrow().waiting;
+        FairQueue<Runnable> queue =
+                Arrays.stream(lines).filter(line -> line.use == use).findFirst().orElseThrow().waiting;
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         Runnable admit = () -> turn.complete(true);
         Loop.Timer timer = loop.schedule(patienceMs, () -> {
