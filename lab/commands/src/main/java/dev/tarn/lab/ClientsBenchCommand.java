@@ -79,6 +79,9 @@ final class ClientsBenchCommand extends Subcommand {
     @Option(names = "--server-mb", paramLabel = "N", description = "For lost-server: what each holds. Default: 500.")
     private int serverMb = LostServer.SERVER_MB;
 
+    @Option(names = "--slices", description = "For wide: place the partitions in slices. Default: they are scattered.")
+    private boolean slices;
+
     @Option(names = "--threads", paramLabel = "N", description = "For wide: the client's network threads. Default: 1.")
     private int threads = 1;
 
@@ -139,7 +142,7 @@ final class ClientsBenchCommand extends Subcommand {
         ObjectNode figures = Output.object();
         if (parts.contains(Part.WIDE)) {
             WideReads.Plan plan =
-                    new WideReads.Plan(servers.isEmpty() ? WideReads.SIZES : servers, threads, seconds, seed);
+                    new WideReads.Plan(servers.isEmpty() ? WideReads.SIZES : servers, !slices, threads, seconds, seed);
             figures.setAll((ObjectNode) Output.of(WideReads.measure(dir.resolve("wide"), plan, out)));
         }
         ClientsBench.Plan plan =

@@ -146,12 +146,17 @@ final class BatchGet {
         long nowMs = Read.toMillis(nowNanos);
         List<Part> proposed = read.propose(route, replicas.at(route, recovery.priority(nowMs), nowMs));
         boolean refused = false;
+        int stalled = 0;
         for (Part part : proposed) {
-            if (part.place != Rank.FAILING && part.replica.isStalled(nowMs)) {
-                recovery.pauseWhole(nowMs + replicas.longestSilenceMs / 3, nowMs);
-                return List.of();
+            if (part.place != Rank.FAILING) {
+                stalled += part.replica.isStalled(nowMs) ? 1 : 0;
+                refused |= replicas.wouldRefuse(part.replica);
             }
-            refused |= part.place != Rank.FAILING && replicas.wouldRefuse(part.replica);
+        }
+        // An overload may be beginning. A few of many are no such sign, and on a slow network there are always some.
+        if (stalled > 0 && 2 * stalled >= proposed.size()) {
+            recovery.pauseWhole(nowMs + replicas.longestSilenceMs / 3, nowMs);
+            return List.of();
         }
         // One refused part would waste the work on all the others.
         if (refused || !recovery.payForRetries(nowMs)) {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Read implements Runnable, FlowWindow.Applicant {
     /** What a read counts for in the window beside its keys, so that at most a thousand are under way. */
     private static final long READ_BYTES = 32 << 10;
-    /** The way abroad holds many more replies without a queue. */
-    private static final int DISCOUNT_ABROAD = 16;
+    /** The way abroad holds many more replies without a queue. Those that have arrived count as little, which bounds the heap. */
+    private static final int DISCOUNT = 16;
 
     final ReadRequest<?> request;
     final BatchGet get;
@@ -122,6 +122,8 @@ final class Read implements Runnable, FlowWindow.Applicant {
         if (get.recovery.isHeldUp()) {
             keepRoom(0);
             dismissFollowers(nowMs);
+        } else {
+            keepRoom(Math.max(READ_BYTES, (long) (bytes * Math.max(get.read().awaitedShare(), 1.0 / DISCOUNT))));
         }
         send(parts, nowMs);
     }
@@ -135,7 +137,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
             part.connecting = !peer.remote && !(part.large ? peer.answeredLargeRead : peer.isConnected());
             calls.add(new ServerCall(this, lane, part));
             if (peer.remote) {
-                keepRoom(bytes / DISCOUNT_ABROAD);
+                keepRoom(bytes / DISCOUNT);
                 request.meters().remoteCalls.increment();
             }
         }

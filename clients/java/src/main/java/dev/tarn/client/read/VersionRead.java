@@ -93,6 +93,11 @@ final class VersionRead {
         return unanswered == 0;
     }
 
+    /** From 0 to 1. */
+    double awaitedShare() {
+        return (double) unanswered / groups.count;
+    }
+
     boolean hasUnsent() {
         return unsent > 0;
     }

@@ -15,7 +15,6 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -40,10 +39,7 @@ final class DictatedClient implements AutoCloseable {
     /** Whose certificate the stand-ins show. */
     static final String NODE = "stand-in";
 
-    static final int COPIES = 3;
-
     private static final String REGION = "east";
-    private static final int PARTITIONS_PER_SERVER = 5;
 
     final ThreadLoop control = new ThreadLoop("control");
     final StateRelay feed;
@@ -78,18 +74,9 @@ final class DictatedClient implements AutoCloseable {
         return new ClusterConfig("fleet", List.of(node, neverCalled)).securedBy(certificates);
     }
 
-    /** The first of the three servers in a row that hold the key. */
-    static int firstHolder(byte[] key, int servers) {
-        return firstHolder(KeyHash.partition(KeyHash.of(key), PARTITIONS_PER_SERVER * servers), servers);
-    }
-
-    private static int firstHolder(int partition, int servers) {
-        return COPIES * partition % servers;
-    }
-
-    /** Each region has so many servers, in slices of three. */
-    static ClusterState state(List<String> regions, int count, long version) {
-        int partitions = PARTITIONS_PER_SERVER * count;
+    /** All regions are alike. */
+    static ClusterState state(List<String> regions, WideRegion layout, long version) {
+        int partitions = layout.partitions();
         ClusterState.Builder state = ControlFold.EMPTY.toBuilder().setNextOffset(1);
         Dataset.Builder dataset = Dataset.newBuilder()
                 .setId(1)
@@ -97,8 +84,9 @@ final class DictatedClient implements AutoCloseable {
                 .addVersions(Version.newBuilder().setNumber(version));
         Map<String, Server> servers = new LinkedHashMap<>();
         for (String region : regions) {
-            List<String> names =
-                    IntStream.range(0, count).mapToObj(i -> region + "-" + i).toList();
+            List<String> names = IntStream.range(0, layout.servers)
+                    .mapToObj(i -> region + "-" + i)
+                    .toList();
             names.forEach(name -> servers.put(
                     name,
                     Server.newBuilder()
@@ -109,8 +97,11 @@ final class DictatedClient implements AutoCloseable {
                             .build()));
             RegionPlacement.Builder placed = RegionPlacement.newBuilder();
             for (int partition = 0; partition < partitions; partition++) {
-                int first = firstHolder(partition, count);
-                placed.addPartitions(Placement.newBuilder().addAllReplicas(names.subList(first, first + COPIES)));
+
+                placed.addPartitions(Placement.newBuilder()
+                        .addAllReplicas(layout.holders(partition).stream()
+                                .map(names::get)
+                                .toList()));
             }
             dataset.putPlacements(region, placed.build());
             state.putRegions(region, Region.newBuilder().setTerm(1).build());

@@ -65,7 +65,7 @@ final class LargeRegion {
                 .mapToObj(i -> "east-" + 3 * i + ":1")
                 .collect(toSet());
         // The echo takes the version for the size of its values.
-        ClusterState state = DictatedClient.state(Layout.REGIONS, SERVERS, 100);
+        ClusterState state = DictatedClient.state(Layout.REGIONS, new WideRegion(SERVERS, false), 100);
         try (DictatedClient dictated =
                 new DictatedClient(cluster, state, 2, server -> inZone.contains(server) ? zoneAddress : address)) {
             LargeRegion region = new LargeRegion(dictated.feed);

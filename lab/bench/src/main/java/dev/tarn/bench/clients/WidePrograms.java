@@ -17,7 +17,9 @@ import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 
 /** The C programs of {@link WideReads}: servers that cost a client what real ones do, and the client that is its floor. */
@@ -120,11 +122,12 @@ final class WidePrograms {
     }
 
     /** Has the C client run the load, on this process's cores. Returns its microseconds of CPU a key. */
-    double runFloor(StandIns servers, Workload load) throws IOException {
+    double runFloor(StandIns servers, WideRegion region, Workload load) throws IOException {
         Path plan = dir.resolve("plan");
         int count = servers.ports().size();
         int reads = FLOOR_WARM_UP_READS + (int) (load.readsPerSecond() * load.seconds());
         SplittableRandom random = new SplittableRandom(load.seed());
+        Random ties = new Random(load.seed());
         KeyPicker picker = new KeyPicker(load, random, reads * load.batchKeys().mean());
         try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(plan)))) {
             out.writeInt(count);
@@ -134,12 +137,12 @@ final class WidePrograms {
             out.writeInt(FLOOR_WARM_UP_READS);
             for (int read = 0; read < reads; read++) {
                 out.writeInt((int) (1e6 / load.readsPerSecond()));
-                // All keys of a slice go to one of its servers.
-                int[] chosen = random.ints(count, 0, DictatedClient.COPIES).toArray();
-                for (long number : picker.pickBatch()) {
-                    int first = DictatedClient.firstHolder(Corpus.key(number), count);
-                    out.writeInt((int) number);
-                    out.writeInt(first + chosen[first]);
+                long[] numbers = picker.pickBatch();
+                int[] chosen = region.cover(
+                        Arrays.stream(numbers).mapToObj(Corpus::key).toList(), ties);
+                for (int key = 0; key < numbers.length; key++) {
+                    out.writeInt((int) numbers[key]);
+                    out.writeInt(chosen[key]);
                 }
             }
         }

@@ -59,10 +59,11 @@ public final class WideReads {
      * What to run.
      *
      * @param sizes numbers of servers, each a multiple of three
+     * @param scattered false for slices
      * @param threads the client's network threads
      * @param seconds with stalls, for each size. The other phases are shares of that
      */
-    public record Plan(List<Integer> sizes, int threads, int seconds, long seed) {}
+    public record Plan(List<Integer> sizes, boolean scattered, int threads, int seconds, long seed) {}
 
     /** The CPU figures are those of 501 servers, or else of the first size. The p99 is the worst of all sizes. */
     public record Result(double usPerKey, double floorUsPerKey, double stalledP99Ms, List<Size> sizes) {}
@@ -124,7 +125,7 @@ public final class WideReads {
                 Math.min(
                         cpus.size(),
                         clientCpus.size()
-                                + Math.min(MOST_SERVER_CORES, plan.sizes().getFirst() / DictatedClient.COPIES)));
+                                + Math.min(MOST_SERVER_CORES, plan.sizes().getFirst() / WideRegion.COPIES)));
     }
 
     public static Result measure(Path dir, Plan plan, Consumer<String> out)
@@ -158,12 +159,13 @@ public final class WideReads {
     }
 
     private Size measure(int servers, boolean cold) throws IOException {
+        WideRegion region = new WideRegion(servers, plan.scattered());
         int calmSeconds = Math.ceilDiv(plan.seconds(), 3);
         try (StandIns standIns = programs.start(servers, serverCpus)) {
-            double floor = programs.runFloor(standIns, data.at(READS_PER_SECOND, calmSeconds));
+            double floor = programs.runFloor(standIns, region, data.at(READS_PER_SECOND, calmSeconds));
             try (DictatedClient dictated = new DictatedClient(
                     cluster,
-                    DictatedClient.state(List.of("east"), servers, 1),
+                    DictatedClient.state(List.of("east"), region, 1),
                     plan.threads(),
                     server -> "127.0.0.1:"
                             + standIns.ports().get(Integer.parseInt(server.replaceAll("^east-|:1$", ""))))) {
