@@ -9,7 +9,7 @@ from contextlib import closing
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any
-from uuid import UUID
+from uuid import UUID, uuid4
 
 import numpy as np
 import pandas as pd
@@ -304,3 +304,20 @@ def test_a_read_names_its_version_and_is_traced(client: tarn.Client, create: Cre
     assert refusal.value.trace
     with pytest.raises(TypeError, match="verson"):
         rows.get(1, verson=1)  # type: ignore[call-arg]
+
+
+def test_any_read_takes_a_prefix(client: tarn.Client) -> None:
+    rows = client.records(f"python-{uuid4().hex}").session()
+    fields = {"member": "long", "item": "string", "n": "long", "vector": FLOATS}
+    schema = {"type": "record", "name": "Row", "fields": [{"name": n, "type": t} for n, t in fields.items()]}
+    rows.define(["member", "item"], schema, place_by=["member"], partitions=1)
+    rows.write(tarn.Put((n // 3, f"i,{n}"), {"n": n, "vector": [-n]}) for n in range(6))
+
+    best = rows.list(1, order_by="-n", limit=2, fields=["n"])
+    assert (best.keys, best.values) == ([(1, "i,5"), (1, "i,4")], [{"n": 5}, {"n": 4}])
+    assert rows.top(1, tarn.Prefix(1), "vector", [1], fields=["n"]).top == [tarn.Ranked((1, "i,3"), -3, {"n": 3})]
+    assert rows.score(tarn.Prefix(0), "vector", [1]).values == [0, -1, -2]
+    arrays = rows.get_arrays(tarn.Prefix(0), ["n"])
+    assert (arrays.keys, list(arrays.arrays["n"])) == ([(0, "i,0"), (0, "i,1"), (0, "i,2")], [0, 1, 2])
+    none, one = client.get_many([(rows, tarn.Prefix(7), None), (rows.session(rows.token), best.keys[:1], ["n"])])
+    assert (none.keys, none.values, one.values) == ([], [], [{"n": 5}])

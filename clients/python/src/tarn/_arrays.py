@@ -38,8 +38,8 @@ def read_arrays(content: bytes) -> list[dict[str, Any]]:
 
 
 def _reply(about: dict[str, str], **members: Any) -> dict[str, Any]:
-    trace = json.loads(about["trace"]) if "trace" in about else None
-    return {**about, "version": int(about["version"]), "lag_ms": int(about["lag_ms"]), "trace": trace, **members}
+    in_json: dict[str, Any] = {name: json.loads(about[name]) for name in ("trace", "keys") if name in about}
+    return {**about, "version": int(about["version"]), "lag_ms": int(about["lag_ms"]), **in_json, **members}
 
 
 def _convert(table: Any) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import builtins
 import json
 import time
 import warnings
@@ -22,7 +23,9 @@ from ._types import (
     Batch,
     Delete,
     Key,
+    Keys,
     Metric,
+    Prefix,
     Put,
     Ranked,
     Ranking,
@@ -182,47 +185,57 @@ class Calls(Generic[V]):
         )
 
     def get_many(
-        self, keys: Iterable[Key], *, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
+        self, keys: Keys, *, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
     ) -> Call[Batch[V]]:
-        body = {"keys": self._keys(keys), "fields": to_json(fields)}
+        body = {**self._rows(keys), "fields": to_json(fields)}
         return self._read("get", body, options, lambda reply: _batch(reply, "values", self.decode_value))
 
+    def list(
+        self,
+        prefix: Key,
+        *,
+        order_by: str | None = None,
+        limit: int | None = None,
+        fields: Sequence[str] | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> Call[Batch[V]]:
+        """The rows whose keys begin with the prefix, with their `keys`. Other reads take a `Prefix` for that."""
+        return self.get_many(Prefix(prefix, order_by, limit), fields=fields, **options)
+
     def get_arrays(
-        self, keys: Iterable[Key], fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
+        self, keys: Keys, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
     ) -> Call[Arrays]:
         """A NumPy array for each field, with a row for each key. It needs pyarrow and NumPy."""
         from ._arrays import read_arrays
 
         def parse(reply: Document) -> Arrays:
-            return Arrays(reply["arrays"], reply["found"], *_about(reply))
+            return Arrays(reply["arrays"], reply["found"], *_about(reply), _keys_of(reply))
 
-        return self._read("get", {"keys": self._keys(keys), "fields": to_json(fields)}, options, parse, read_arrays)
+        return self._read("get", {**self._rows(keys), "fields": to_json(fields)}, options, parse, read_arrays)
 
-    def get_table(
-        self, keys: Iterable[Key], fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]
-    ) -> Call[Any]:
+    def get_table(self, keys: Keys, fields: Sequence[str] | None = None, **options: Unpack[ReadOptions]) -> Call[Any]:
         """A pyarrow Table with a row for each key. Its schema's metadata has the version and the lag."""
         from ._arrays import read_tables
 
-        body = {"keys": self._keys(keys), "fields": to_json(fields)}
+        body = {**self._rows(keys), "fields": to_json(fields)}
         return self._read("get", body, options, lambda reply: reply["table"], read_tables)
 
     def score(
         self,
-        keys: Iterable[Key],
+        keys: Keys,
         field: str,
         query: Iterable[float],
         metric: Metric = "dot",
         **options: Unpack[ReadOptions],
     ) -> Call[Batch[float]]:
         """Has the servers score each key's vector field against the query."""
-        body = {"keys": self._keys(keys), **_query(field, query, metric)}
+        body = {**self._rows(keys), **_query(field, query, metric)}
         return self._read("score", body, options, lambda reply: _batch(reply, "scores", float))
 
     def top(
         self,
         k: int,
-        keys: Iterable[Key],
+        keys: Keys,
         field: str,
         query: Iterable[float],
         metric: Metric = "dot",
@@ -231,14 +244,19 @@ class Calls(Generic[V]):
         **options: Unpack[ReadOptions],
     ) -> Call[Ranking]:
         """The k keys with the highest scores, each with these fields as its `value`."""
-        candidates = _listed(keys)
+        candidates = keys if isinstance(keys, Prefix) else _listed(keys)
+
+        def key_of(item: Document) -> Key:
+            key: Key = tuple(item["key"]) if isinstance(candidates, Prefix) else candidates[item["index"]]
+            return key
+
         body = {
-            "keys": self._keys(candidates),
+            **self._rows(candidates),
             **_query(field, query, metric),
             "top_k": to_json(k),
             "fields": to_json(fields),
         }
-        return self._read("score", body, options, lambda reply: _ranking(reply, lambda item: candidates[item["index"]]))
+        return self._read("score", body, options, lambda reply: _ranking(reply, key_of))
 
     def put(self, key: Key, value: Mapping[str, Any] | bytes, *, id: str | None = None) -> Call[None]:
         return self.write([Put(key, value, id=id)])
@@ -372,7 +390,7 @@ class Calls(Generic[V]):
         body: Document,
         options: ReadOptions,
         parse: Callable[[Document], T],
-        read_arrow: Callable[[bytes], list[Document]] | None = None,
+        read_arrow: Callable[[bytes], builtins.list[Document]] | None = None,
     ) -> Call[T]:
         if unknown := options.keys() - ReadOptions.__optional_keys__:
             raise TypeError(f"A read takes no argument {min(unknown)!r}")
@@ -381,12 +399,15 @@ class Calls(Generic[V]):
             raise ValueError(f"A read's timeout must be over 0 and at most 3600 seconds, not {timeout_s}")
         named = {"push": self.push, "version": to_json(options.get("version")), "label": options.get("label")}
         body = {**body, **named, "trace": options.get("trace") or None}
+        action = "list" if action == "get" and "prefix" in body else action
         return Call(self.name, action, body, parse, read_arrow, timeout_s=timeout_s)
 
-    def _keys(self, keys: Iterable[Key]) -> list[Any]:
+    def _rows(self, keys: Keys) -> Document:
+        if isinstance(keys, Prefix):
+            return {"prefix": self.encode_key(keys.columns), "order_by": keys.order_by, "limit": to_json(keys.limit)}
         listed = _listed(keys)
         plain = {int, str}.issuperset(map(type, listed))
-        return listed if plain else [self.encode_key(key) for key in listed]
+        return {"keys": listed if plain else [self.encode_key(key) for key in listed]}
 
     def _change(self, write: Write) -> Document:
         if isinstance(write, Put):
@@ -432,7 +453,7 @@ def _listed(keys: Any) -> list[Any]:
 
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
     values = [None if item is None else decode(item) for item in reply[member]]
-    return Batch(values, *_about(reply))
+    return Batch(values, *_about(reply), _keys_of(reply))
 
 
 def _ranking(reply: Document, key_of: Callable[[Document], Key]) -> Ranking:
@@ -442,6 +463,10 @@ def _ranking(reply: Document, key_of: Callable[[Document], Key]) -> Ranking:
 
 def _about(reply: Document) -> tuple[int, int, str | None, Trace | None]:
     return reply["version"], reply["lag_ms"], reply.get("label"), reply.get("trace")
+
+
+def _keys_of(reply: Document) -> list[tuple[Any, ...]]:
+    return [tuple(key) for key in reply.get("keys", ())]
 
 
 def _query(field: str, query: Iterable[float], metric: Metric) -> Document:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 from ._calls import Call, Calls, Document, Request, T
 from ._errors import TarnError
 from ._owners import Owned, this_loop, this_process
-from ._types import Key, ReadOptions, V
+from ._types import Keys, ReadOptions, V
 
 if TYPE_CHECKING:
     from ._clients import AsyncClient, Client
@@ -65,7 +65,7 @@ class Exchange(Generic[D]):
         return [call.parse(reply) for (_, call), reply in zip(self._parts, replies, strict=True)]
 
 
-Read = tuple[D, Iterable[Key], Sequence[str] | None]
+Read = tuple[D, Keys, Sequence[str] | None]
 
 
 def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]], options: ReadOptions) -> Exchange[D]:
@@ -157,6 +157,7 @@ class Dataset(_Handle[V]):
     get_many = _blocking(Calls[V].get_many)
     get_arrays = _blocking(Calls[V].get_arrays)
     get_table = _blocking(Calls[V].get_table)
+    list = _blocking(Calls[V].list)
     score = _blocking(Calls[V].score)
     top = _blocking(Calls[V].top)
     put = _blocking(Calls[V].put)
@@ -206,6 +207,7 @@ class AsyncDataset(_Handle[V]):
     get_many = _awaitable(Calls[V].get_many)
     get_arrays = _awaitable(Calls[V].get_arrays)
     get_table = _awaitable(Calls[V].get_table)
+    list = _awaitable(Calls[V].list)
     score = _awaitable(Calls[V].score)
     top = _awaitable(Calls[V].top)
     put = _awaitable(Calls[V].put)

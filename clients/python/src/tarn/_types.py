@@ -1,4 +1,4 @@
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date, datetime, time
 from decimal import Decimal
@@ -12,6 +12,21 @@ Key: TypeAlias = KeyPart | Sequence[KeyPart]
 Record: TypeAlias = dict[str, Any]
 Metric: TypeAlias = Literal["dot", "cosine"]
 Trace: TypeAlias = list[dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class Prefix:
+    """In place of a read's keys: all rows whose keys begin with these `place_by` columns.
+
+    `order_by` names a field or a key column, with a minus before it for the highest first.
+    """
+
+    columns: Key
+    order_by: str | None = None
+    limit: int | None = None
+
+
+Keys: TypeAlias = Iterable[Key] | Prefix
 
 
 class ReadOptions(TypedDict, total=False):
@@ -46,6 +61,8 @@ class Batch(Generic[V]):
     lag_ms: int
     label: str | None = None
     trace: Trace | None = field(default=None, repr=False)
+    # Of a prefix's rows.
+    keys: list[tuple[Any, ...]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -58,6 +75,8 @@ class Arrays:
     lag_ms: int
     label: str | None = None
     trace: Trace | None = field(default=None, repr=False)
+    # Of a prefix's rows.
+    keys: list[tuple[Any, ...]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

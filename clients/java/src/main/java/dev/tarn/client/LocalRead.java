@@ -81,17 +81,18 @@ public final class LocalRead {
             // The session may have written them under a schema that spells them otherwise.
             return null;
         }
-        Answers answers = new Answers(version, batch.keys.length);
+        Answers received = new Answers(version, batch.keys.length);
         for (int key = 0; key < batch.keys.length; key++) {
             Outcome outcome = reply.outcomes()[key];
             if (outcome != Outcome.FOUND && outcome != Outcome.ABSENT) {
                 return null;
             }
-            answers.set(key, reply, key);
+            received.set(key, reply, key);
         }
-        answers.keep(reply);
-        int compressed = view == null ? answers.firstCompressed() : -1;
-        Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(batch.partitions[compressed]);
+        received.keep(reply);
+        Answers answers = received.ofRows(dataset, view);
+        int compressed = View.ofEachRow(view) == null ? answers.firstCompressed() : -1;
+        Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(batch.partitionOfAnswer(compressed));
         if (!answers.canBeDecodedBy(coding)) {
             return null;
         }

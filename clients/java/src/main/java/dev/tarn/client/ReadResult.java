@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     nobody can say whether a newer version is current
  * @param dataset the dataset that was read; it has every schema that the values name
  * @param label the one that the version was pushed with, or null
+ * @param listedKeys for a raw read of a prefix's rows, their keys as they are stored. Empty for a batch-get
  */
 public record ReadResult<V>(
         List<@Nullable V> values,
@@ -21,7 +22,17 @@ public record ReadResult<V>(
         long lagMs,
         long streamLagMs,
         Dataset dataset,
-        @Nullable String label) {
+        @Nullable String label,
+        List<byte[]> listedKeys) {
+    public ReadResult(
+            List<@Nullable V> values,
+            long version,
+            long lagMs,
+            long streamLagMs,
+            Dataset dataset,
+            @Nullable String label) {
+        this(values, version, lagMs, streamLagMs, dataset, label, List.of());
+    }
 
     public ReadResult(List<@Nullable V> values, long version, long lagMs, long streamLagMs, Dataset dataset) {
         this(values, version, lagMs, streamLagMs, dataset, null);
@@ -32,7 +43,7 @@ public record ReadResult<V>(
     }
 
     <T> ReadResult<T> withValues(List<@Nullable T> replacement) {
-        return new ReadResult<>(replacement, version, lagMs, streamLagMs, dataset, label);
+        return new ReadResult<>(replacement, version, lagMs, streamLagMs, dataset, label, listedKeys);
     }
 
     ValueResult<V> only() {

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.write.Writer;
 import dev.tarn.proto.Dataset;
@@ -136,6 +137,46 @@ public final class RecordDataset {
                 .thenApply(raw -> Scores.of(raw, requireNonNull(encoded.get())));
     }
 
+    /** All rows whose keys begin with the prefix, which has exactly the columns that the dataset is placed by. */
+    public ListResult<GenericRecord> list(Object prefix) {
+        return list(prefix, Listing.ALL, ReadOptions.DEFAULT);
+    }
+
+    public ListResult<GenericRecord> list(Object prefix, Listing listing, ReadOptions options) {
+        View rows = listing.of(view);
+        return listed(
+                records(reader.readBlocking(name, encoder(Collections.singletonList(prefix), rows), rows, options)));
+    }
+
+    public CompletableFuture<ListResult<GenericRecord>> listAsync(Object prefix, Listing listing, ReadOptions options) {
+        return read(Collections.singletonList(prefix), listing.of(view), options)
+                .thenApply(raw -> listed(records(raw)));
+    }
+
+    /** The k rows of the prefix whose vectors score highest, best first, with their scores. Rows without a score are left out. */
+    public ListResult<Float> top(int k, Object prefix, String field, View.Metric metric, float[] query) {
+        return await(topAsync(k, prefix, field, metric, query, ReadOptions.DEFAULT));
+    }
+
+    public CompletableFuture<ListResult<Float>> topAsync(
+            int k, Object prefix, String field, View.Metric metric, float[] query, ReadOptions options) {
+        View rows = Listing.ALL.limit(k).of(new View.Score(field, metric, query.clone()));
+        return read(Collections.singletonList(prefix), rows, options)
+                .thenApply(raw ->
+                        listed(raw.withValues(Scores.of(raw, raw.listedKeys()).values())));
+    }
+
+    private <V> ListResult<V> listed(ReadResult<V> rows) {
+        KeyCodec keys = codec(rows.dataset()).keys();
+        return new ListResult<>(
+                Lists.transform(rows.listedKeys(), keys::toJava),
+                Lists.transform(rows.values(), Objects::requireNonNull),
+                rows.version(),
+                rows.lagMs(),
+                rows.streamLagMs(),
+                rows.label());
+    }
+
     private CompletableFuture<ReadResult<byte[]>> read(List<?> keys, @Nullable View wanted, ReadOptions options) {
         return reader.read(name, encoder(keys, wanted), wanted, options);
     }
@@ -169,11 +210,7 @@ public final class RecordDataset {
     }
 
     private static List<byte[]> encode(List<?> keys, @Nullable View wanted, DatasetCodec codec) {
-        if (wanted != null) {
-            // Refuses a field that the dataset lacks before any server is asked.
-            var unused = codec.view(wanted);
-        }
-        KeyCodec keyCodec = codec.keys();
+        KeyCodec keyCodec = codec.keysFor(wanted);
         List<byte[]> encoded = new ArrayList<>(keys.size());
         for (Object key : keys) {
             encoded.add(keyCodec.fromJava(key));

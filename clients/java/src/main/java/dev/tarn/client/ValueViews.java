@@ -172,7 +172,14 @@ public final class ValueViews implements AutoCloseable {
         List<byte @Nullable []> values = frames == null
                 ? Collections.unmodifiableList(Arrays.asList(copies))
                 : new LazyValues<>(copies.length, decoder(copies, frames, order, coding));
-        return new ReadResult<>(values, version(), lagMs, streamLagMs, dataset, label());
+        return new ReadResult<>(
+                values,
+                version(),
+                lagMs,
+                streamLagMs,
+                dataset,
+                label(),
+                answers.listedKeys == null ? List.of() : List.of(answers.listedKeys));
     }
 
     /** Static, so that it doesn't keep the replies' bodies on the heap. */

@@ -63,7 +63,7 @@ public record KeyPlacement(int partitions, int columns, int doublings) implement
     }
 
     /** A composite key's columns are joined by commas, and a backslash escapes the byte after it. */
-    int prefixLength(byte[] bytes, int offset, int length) {
+    public int prefixLength(byte[] bytes, int offset, int length) {
         int left = columns;
         for (int i = 0; left > 0 && i < length; i++) {
             if (bytes[offset + i] == '\\') {

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the keys and values of one dataset, as of the schemas that it had when the codec was made. Immutable and
@@ -146,6 +147,20 @@ public final class DatasetCodec {
 
     public OrderColumn orderColumn(String name) {
         return new OrderColumn(schemas, name);
+    }
+
+    /** Refuses a view that doesn't fit the dataset, before any server is asked. Returns what encodes the keys of a request with it. */
+    public KeyCodec keysFor(@Nullable View view) {
+        View each = View.ofEachRow(view);
+        if (each != null) {
+            var unused = view(each);
+        }
+        if (view instanceof View.Rows rows) {
+            KeyCodec prefixes = prefixes();
+            var unused = new RowOrder(this, rows);
+            return prefixes;
+        }
+        return keys;
     }
 
     /** Checks a view against the newest schema that has its fields, and prepares it for the values of one request. */

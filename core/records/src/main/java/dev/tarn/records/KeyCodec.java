@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
@@ -152,6 +153,30 @@ public final class KeyCodec {
             array.add(partToJson(array.size() < columns.size() ? type(array.size()) : STRING, part));
         }
         return array;
+    }
+
+    /** A composite key's columns, as {@link RowOrder} compares them. */
+    List<Object> toComparable(byte[] key) {
+        List<Object> parts = new ArrayList<>(columns.size());
+        for (String text : split(new String(key, UTF_8))) {
+            Schema type = type(parts.size());
+            Long count = Kind.of(type).isInteger() || Kind.of(type) == Kind.DURATION ? Longs.tryParse(text) : null;
+            if (count != null) {
+                parts.add(count);
+            } else {
+                Sink encoded = new Sink();
+                Scalars.write(type, null, parse(Kind.of(type), text), encoded);
+                parts.add(Objects.requireNonNull(RowOrder.read(type, new Cursor(encoded.toBytes()))));
+            }
+        }
+        return parts;
+    }
+
+    /** A composite key's columns, as {@link #fromJava} takes them: a Long, a Boolean, or else the column's text. */
+    public List<Object> toJava(byte[] key) {
+        List<Object> parts = new ArrayList<>(columns.size());
+        toJson(key).forEach(part -> parts.add(Objects.requireNonNull(Scalars.unwrap(part))));
+        return parts;
     }
 
     /** False for a stored key that no read asks for, as release 0.1.0 spelled its durations otherwise. */

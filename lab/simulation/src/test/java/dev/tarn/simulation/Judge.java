@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,7 @@ final class Judge {
      * @param session whether the reader's answers must never go backward
      * @param label null if the answer names none, as a replica's doesn't
      * @param freshAsOfMs by its lag, it has every write that was saved before this time
+     * @param leftOut whether a list would rightly lack that key if it had that row
      */
     record Answer(
             String reader,
@@ -26,7 +29,18 @@ final class Judge {
             long version,
             String label,
             List<Map<String, Object>> rows,
-            long freshAsOfMs) {}
+            long freshAsOfMs,
+            BiPredicate<Integer, Map<String, Object>> leftOut) {
+        Answer(
+                String reader,
+                boolean session,
+                long version,
+                String label,
+                List<Map<String, Object>> rows,
+                long freshAsOfMs) {
+            this(reader, session, version, label, rows, freshAsOfMs, (_, _) -> false);
+        }
+    }
 
     /** It shows at least and at most so many of the user's writes. */
     private record Seen(Answer answer, int atLeast, int atMost) {}
@@ -139,11 +153,19 @@ final class Judge {
     /** For each key, the fewest writes after which it reads as it did, or -1. */
     private int[] explain(Seen seen, Version version, Floor floor) {
         return IntStream.range(0, Oracle.KEYS)
-                .map(key -> counts(seen, version, floor, key)
-                        .filter(count -> oracle.mayRead(
-                                version, key, count, seen.answer().rows().get(key)))
-                        .findFirst()
-                        .orElse(-1))
+                .map(key -> seen.answer().leftOut().test(key, null)
+                        ? floor.writes()[key]
+                        : counts(seen, version, floor, key)
+                                .filter(count -> oracle.mayRead(
+                                        version,
+                                        key,
+                                        count,
+                                        row -> Objects.equals(
+                                                        row,
+                                                        seen.answer().rows().get(key))
+                                                || seen.answer().leftOut().test(key, row)))
+                                .findFirst()
+                                .orElse(-1))
                 .toArray();
     }
 

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -268,11 +268,11 @@ final class Oracle {
                 : state(version, key, upTo).fields();
     }
 
-    boolean mayRead(Version version, int key, int upTo, Map<String, Object> answer) {
-        boolean explained = Objects.equals(read(version, key, upTo), answer);
+    boolean mayRead(Version version, int key, int upTo, Predicate<Map<String, Object>> fits) {
+        boolean explained = fits.test(read(version, key, upTo));
         for (int held = doubtful.lowerEndpoint(); !explained && doubtful.contains(held); held++) {
             lost.clear(held);
-            explained = Objects.equals(read(version, key, upTo), answer);
+            explained = fits.test(read(version, key, upTo));
         }
         lost.set(doubtful.lowerEndpoint(), doubtful.upperEndpoint());
         return explained;

@@ -127,7 +127,7 @@ final class UserReads {
         return States.requireDataset(world.truth.state(), name, 0);
     }
 
-    private GenericRecord decode(byte[] stored) {
+    GenericRecord decode(byte[] stored) {
         return stored == null ? null : DatasetCodec.of(dataset()).values().toRecord(PackedValues.unpack(stored));
     }
 }

@@ -329,6 +329,10 @@ final class UserRollouts {
                     each.wayBack.rollBack(number.get(), target);
                 }
             });
+        } else if (party(one).stream().allMatch(each -> next.get(each).equals(each.current()))
+                && command.exceptionNow().getMessage().contains("already reads as")) {
+            // With its patches kept, the target is what is served.
+            commands.count("rollback that would change nothing");
         } else if (calm
                 && isKept(targets)
                 && party(one).stream().allMatch(each -> !keepPatches || takesPatches(each, next.get(each)))) {

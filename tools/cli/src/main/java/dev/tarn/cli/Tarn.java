@@ -24,6 +24,7 @@ import dev.tarn.cli.push.PushCommand;
 import dev.tarn.cli.push.RunningPushCommand;
 import dev.tarn.cli.read.ExplainCommand;
 import dev.tarn.cli.read.GetCommand;
+import dev.tarn.cli.read.ListCommand;
 import dev.tarn.cli.restore.RestoreCommand;
 import dev.tarn.cli.write.FeedsCommand;
 import dev.tarn.cli.write.IngestCommand;
@@ -55,6 +56,7 @@ public final class Tarn {
             LocalCommand.class,
             DatasetCommand.class,
             GetCommand.class,
+            ListCommand.class,
             ExplainCommand.class,
             FeedsCommand.class,
             SizeCommand.class,

@@ -1,15 +1,22 @@
 package dev.tarn.client.read;
 
 import dev.tarn.client.cache.CacheEntry;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.get.RowsCodec;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.RowOrder;
 import dev.tarn.records.ValueCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +41,11 @@ public final class Answers {
 
     public long streamFreshAsOfMs = Long.MAX_VALUE;
 
+    /** Of a list: its rows' keys. Null for a batch-get. */
+    public byte @Nullable [][] listedKeys;
+
+    private long[] seen;
+
     private final List<GetReply> replies = new ArrayList<>();
 
     public Answers(long version, int keys) {
@@ -42,6 +54,7 @@ public final class Answers {
         starts = new int[keys];
         lengths = new int[keys];
         positions = new long[keys];
+        seen = positions;
     }
 
     /** Takes the reply's answer at an index, which is FOUND or ABSENT. Then {@link #keep} the reply. */
@@ -57,6 +70,40 @@ public final class Answers {
         starts[key] = entry.keyLength;
         lengths[key] = entry.keyAndValue.length - entry.keyLength;
         positions[key] = entry.position;
+    }
+
+    /** What a session has seen, for each key of the request. A list's one key is its prefix. */
+    public long[] seen() {
+        return seen;
+    }
+
+    /** Under a {@link View.Rows}, the answers for the rows that the one value holds, in order. Otherwise these answers. */
+    public Answers ofRows(Dataset dataset, @Nullable View view) {
+        if (!(view instanceof View.Rows asked)) {
+            return this;
+        }
+        RowsCodec.Listed listed = RowsCodec.read(Objects.requireNonNull(arrays[0]), starts[0]);
+        byte[][] keys = listed.keys();
+        IntStream indexes = IntStream.range(0, keys.length);
+        if (!asked.isRanked() && keys.length > 1) {
+            RowOrder order = new RowOrder(DatasetCodec.of(dataset), asked);
+            indexes = indexes.mapToObj(index -> order.byKey(index, keys[index]))
+                    .sorted(order)
+                    .mapToInt(row -> row.index);
+        }
+        int[] inOrder = indexes.toArray();
+        Answers rows = new Answers(version, keys.length);
+        byte[][] sortedKeys = new byte[keys.length][];
+        for (int row = 0; row < keys.length; row++) {
+            rows.set(row, listed.reply(), inOrder[row]);
+            sortedKeys[row] = keys[inOrder[row]];
+        }
+        rows.listedKeys = sortedKeys;
+        rows.seen = positions;
+        rows.freshAsOfMs = freshAsOfMs;
+        rows.streamFreshAsOfMs = streamFreshAsOfMs;
+        rows.replies.addAll(replies);
+        return rows;
     }
 
     public void keep(GetReply reply) {

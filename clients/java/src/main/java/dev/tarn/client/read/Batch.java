@@ -66,6 +66,11 @@ public final class Batch {
         versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
     }
 
+    /** All rows of a list are in the partition of its one key, the prefix. */
+    public int partitionOfAnswer(int answer) {
+        return partitions[keys.length == 1 ? 0 : answer];
+    }
+
     /** Whether two hashes are equal, or so alike that the keys may have been chosen to fill one end of a table. */
     private static boolean mayRepeat(long[] hashes) {
         // Open addressing, at most a quarter full. A slot holds an index plus one.

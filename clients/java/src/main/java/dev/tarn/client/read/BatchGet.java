@@ -11,6 +11,7 @@ import dev.tarn.client.route.Router;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.View;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,7 +92,10 @@ final class BatchGet {
         Answers answers = read.answers;
         answers.freshAsOfMs = Math.min(answers.freshAsOfMs, version.rightAsOfMs(router, route, batch.keys.length > 0));
         recovery.tenant().patience.onAnswered();
-        route.load().onAnswered(batch.keys.length, read.valueBytes - read.confirmedBytes);
+        // A list's size says nothing of the next get's.
+        if (!(request.view() instanceof View.Rows)) {
+            route.load().onAnswered(batch.keys.length, read.valueBytes - read.confirmedBytes);
+        }
         if (cache != null) {
             cache.count(read.hits);
             route.versions.onConfirmed(read.confirmedBytes, nowMs);

@@ -54,7 +54,8 @@ public final class Delivery {
 
     /** See {@link Answers#schemaNamed}. 0 where values name none. */
     public static int schemaNamed(Dataset dataset, @Nullable View view, Answers answers, Coding base) {
-        boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(view instanceof View.Score);
+        boolean namesSchemas =
+                dataset.getSpec().getKeyColumnsCount() > 0 && !(View.ofEachRow(view) instanceof View.Score);
         return namesSchemas ? answers.schemaNamed(base) : 0;
     }
 
@@ -81,8 +82,9 @@ public final class Delivery {
         });
     }
 
-    private void decode(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
+    private void decode(ReadRequest<?> request, Route route, Batch batch, Answers received) {
         try {
+            Answers answers = received.ofRows(batch.dataset, request.view());
             Session session = request.options().session();
             if (session != null) {
                 route.horizons.offerTo(session, route.dataset, loop.nowMs());
@@ -91,11 +93,11 @@ public final class Delivery {
             String told = route.versions.labelOf(answers.version);
             answers.label = told == null && batch.keys.length == 0 ? labelOf(route.dataset, answers.version) : told;
             // A server decodes what it makes a view of.
-            int compressed = request.view() == null ? answers.firstCompressed() : -1;
+            int compressed = View.ofEachRow(request.view()) == null ? answers.firstCompressed() : -1;
             if (compressed < 0) {
                 awaitSchemas(request, batch.dataset, batch, answers, Codings.UNASKED);
             } else {
-                awaitCoding(request, route, batch, answers, batch.partitions[compressed]);
+                awaitCoding(request, route, batch, answers, batch.partitionOfAnswer(compressed));
             }
         } catch (RuntimeException | Error e) {
             request.fail(e);
@@ -171,9 +173,9 @@ public final class Delivery {
     public static void observe(ReadOptions options, Dataset dataset, Batch batch, Answers answers) {
         Session session = options.session();
         if (session != null && options.kept() == null) {
-            session.observe(dataset, answers.version, batch.partitions, answers.positions);
+            session.observe(dataset, answers.version, batch.partitions, answers.seen());
         } else if (session != null) {
-            session.observeKept(dataset, answers.version, batch.partitions, answers.positions);
+            session.observeKept(dataset, answers.version, batch.partitions, answers.seen());
         }
     }
 

@@ -244,7 +244,9 @@ public final class Reader implements ReadSource {
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {
-        if (request.view() instanceof View.Score || request.options().heldPush() != 0) {
+        if (request.view() instanceof View.Score
+                || request.view() instanceof View.Rows
+                || request.options().heldPush() != 0) {
             return null;
         }
         // An entry's lag counts newer versions, and that of a kept version's answer doesn't.

@@ -30,9 +30,13 @@ final class ReplyReader {
     private int entriesEnd;
 
     ReplyReader(byte[] body, int length, GetRequest request) {
+        this(body, 0, length, request);
+    }
+
+    ReplyReader(byte[] body, int start, int length, GetRequest request) {
         this.body = body;
         this.request = request;
-        in = ByteBuffer.wrap(body, 0, length);
+        in = ByteBuffer.wrap(body, start, length);
         int count = request.keys().length;
         outcomes = new Outcome[count];
         starts = new int[count];
@@ -67,6 +71,12 @@ final class ReplyReader {
                 starts[key] = in.position();
                 lengths[key] = outcomes[key] == Outcome.FOUND ? head >>> LENGTH_SHIFT : 0;
                 in.position(starts[key] + lengths[key]);
+            }
+        }
+        if (request.view() instanceof View.Rows && outcomes[0] == Outcome.FOUND) {
+            // Its entries are checked now, while a failure can still be retried. They also hold their own positions.
+            for (long position : RowsCodec.read(body, starts[0]).reply().positions()) {
+                positions[0] = Math.max(positions[0], position);
             }
         }
         int streamLagMs = in.hasRemaining() ? in.getInt() : lagMs;

@@ -1,5 +1,6 @@
 package dev.tarn.protocol.get;
 
+import com.google.common.base.Preconditions;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -9,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,13 @@ public final class RequestCodec {
     private static final int HIDDEN_TOO = 2;
     private static final byte FIELDS = 0;
     private static final byte SCORE = 1;
+    private static final byte ROWS = 2;
+
+    /** Release 0.5.0 takes any view but fields for a score, and this for the length of its field. So it refuses a list as malformed. */
+    private static final int NO_SCORE = -1;
 
     private ByteBuffer body = ByteBuffer.allocate(0);
+    private byte[] keyBytes = body.array();
     private int[] keyOffsets = new int[0];
     private int[] keyLengths = new int[0];
     private long[] minPositions = new long[0];
@@ -113,6 +120,7 @@ public final class RequestCodec {
         }
         in.getBytes(in.readerIndex(), body.array(), 0, length);
         body.clear().limit(length);
+        keyBytes = body.array();
         try {
             readHeader(in);
             readKeys();
@@ -151,13 +159,17 @@ public final class RequestCodec {
         body.position(HEADER_BYTES + viewLength);
     }
 
-    private void readKeys() {
+    private void makeRoomForKeys() {
         if (count > keyOffsets.length) {
             keyOffsets = new int[count];
             keyLengths = new int[count];
             minPositions = new long[count];
             heldPositions = new long[count];
         }
+    }
+
+    private void readKeys() {
+        makeRoomForKeys();
         for (int i = 0; i < count; i++) {
             int header = Short.toUnsignedInt(body.getShort());
             minPositions[i] = (header & HAS_POSITION) == 0 ? 0 : body.getLong();
@@ -167,6 +179,20 @@ public final class RequestCodec {
             Limits.check("A key's size in bytes", keyLengths[i], Limits.KEY_BYTES);
             body.position(keyOffsets[i] + keyLengths[i]);
         }
+    }
+
+    /** Puts the keys that may begin with a list's prefix in its place. Each needs the position that the prefix did. */
+    public void replacePrefix(ListedKeys keys) {
+        long minPosition = minPositions[0];
+        count = keys.count();
+        makeRoomForKeys();
+        keyBytes = keys.bytes();
+        for (int key = 0; key < count; key++) {
+            keyOffsets[key] = keys.offset(key);
+            keyLengths[key] = keys.length(key);
+        }
+        Arrays.fill(minPositions, 0, count, minPosition);
+        Arrays.fill(heldPositions, 0, count, GetRequest.NOT_HELD);
     }
 
     /** The request's bytes, to read again later. */
@@ -220,7 +246,7 @@ public final class RequestCodec {
 
     /** Holds every key, each at its {@link #keyOffset}. */
     public byte[] keyBytes() {
-        return body.array();
+        return keyBytes;
     }
 
     public int keyOffset(int key) {
@@ -251,12 +277,36 @@ public final class RequestCodec {
             for (float component : score.query()) {
                 out.writeFloat(component);
             }
+        } else if (view instanceof View.Rows rows) {
+            out.writeByte(ROWS)
+                    .writeBoolean(rows.descending())
+                    .writeInt(NO_SCORE)
+                    .writeInt(rows.limit());
+            out.writeBoolean(rows.orderBy() != null);
+            if (rows.orderBy() != null) {
+                writeText(rows.orderBy(), out);
+            }
+            if (rows.each() != null) {
+                out.writeBytes(encode(rows.each()));
+            }
         }
         return out;
     }
 
     private static View decodeView(ByteBuf in, byte flags) {
-        if (in.readByte() == FIELDS) {
+        if (in.getByte(in.readerIndex()) != ROWS) {
+            return decodeViewOfRow(in, flags);
+        }
+        boolean descending = in.skipBytes(1).readBoolean();
+        int limit = in.skipBytes(Integer.BYTES).readInt();
+        String orderBy = in.readBoolean() ? readText(in) : null;
+        return new View.Rows(in.isReadable() ? decodeViewOfRow(in, (byte) 0) : null, orderBy, descending, limit);
+    }
+
+    private static View decodeViewOfRow(ByteBuf in, byte flags) {
+        byte kind = in.readByte();
+        Preconditions.checkArgument(kind == FIELDS || kind == SCORE, "An unknown view");
+        if (kind == FIELDS) {
             List<String> names = new ArrayList<>();
             while (in.isReadable()) {
                 names.add(readText(in));

@@ -8,6 +8,7 @@ import dev.tarn.proto.BaseReply;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
@@ -27,8 +28,10 @@ import dev.tarn.store.memory.Arenas;
 import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,7 @@ public final class Base implements AutoCloseable {
     private volatile @Nullable SealedBase sealed;
     private final Supplier<KeyFilter> filter = Suppliers.memoize(() -> KeyFilter.of(this));
     private volatile @Nullable Coding coding;
+    private volatile @Nullable PrefixDirectory prefixes;
     private volatile boolean closed;
     private volatile long syncedBytes;
 
@@ -69,7 +73,7 @@ public final class Base implements AutoCloseable {
     private final KeyNotes keys;
     private final CacheWarmer warmer = new CacheWarmer();
     private final Residence dataResidence = new Residence(this::files, () -> mapped(SealedBase::data));
-    private final Residence indexResidence = new Residence(List::of, () -> mapped(SealedBase::index));
+    private final Residence indexResidence = new Residence(List::of, this::indexes);
 
     private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed, ResumePoints points) {
         this.directory = directory;
@@ -117,8 +121,11 @@ public final class Base implements AutoCloseable {
         ResumePoints points = new ResumePoints(directory.resolve(RESUME_POINTS));
         if (StoreFiles.openDirectory(directory).contains(directory.resolve(INDEX))) {
             SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX), Mapping.newId());
-            return new Base(directory, sealed.blocks(), sealed, points);
+            Base base = new Base(directory, sealed.blocks(), sealed, points);
+            base.prefixes = PrefixDirectory.open(directory);
+            return base;
         }
+        PrefixDirectory.delete(directory);
         StoreFiles.delete(directory.resolve(INDEX_DRAFT));
         return new Base(directory, points.resume(directory.resolve(BLOCKS)), null, points);
     }
@@ -283,6 +290,28 @@ public final class Base implements AutoCloseable {
         sealed = opened;
     }
 
+    /** Gives a sealed base its {@link #prefixes}, if it has none. It reads the whole base, and holds up no other call. */
+    public void indexPrefixes(KeyPlacement placement, LongConsumer takeRoom) {
+        if (prefixes == null) {
+            PrefixDirectory.build(this, placement, takeRoom);
+            synchronized (this) {
+                checkOpen();
+                prefixes = PrefixDirectory.open(directory);
+            }
+        }
+    }
+
+    /** Null until {@link #indexPrefixes} has run, in this process or an earlier one. */
+    public @Nullable PrefixDirectory prefixes() {
+        return prefixes;
+    }
+
+    private List<Mapping> indexes() {
+        PrefixDirectory listed = prefixes;
+        SealedBase base = sealed;
+        return listed == null || base == null ? mapped(SealedBase::index) : List.of(base.index(), listed.mapping());
+    }
+
     /** Whether it is sealed, and counts the blocks up to this manifest's end. */
     public boolean sealedWith(PartitionManifest manifest) {
         SealedBase base = sealed;
@@ -378,8 +407,7 @@ public final class Base implements AutoCloseable {
     }
 
     public long diskBytes() {
-        SealedBase base = sealed;
-        return blocks.size() + (base == null ? 0 : base.index().memory().byteSize());
+        return blocks.size() + indexResidence.bytes();
     }
 
     /** Look-ups that are under way end as CLOSED. */
@@ -391,6 +419,7 @@ public final class Base implements AutoCloseable {
 
             warmer.close();
             stopAppending();
+            Optional.ofNullable(prefixes).ifPresent(PrefixDirectory::close);
             if (base != null) {
                 base.close();
             }

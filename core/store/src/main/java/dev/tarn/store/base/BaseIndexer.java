@@ -88,7 +88,7 @@ final class BaseIndexer {
     }
 
     /** Writing them first makes a full disk an error here, and not a fault in the middle of the build. */
-    private static MemorySegment mapZeros(FileChannel index, long start, long bytes, Arena arena) throws IOException {
+    static MemorySegment mapZeros(FileChannel index, long start, long bytes, Arena arena) throws IOException {
         ByteBuffer zeros = ByteBuffer.allocate(SLICE_BYTES);
         for (long at = 0; at < bytes; at += SLICE_BYTES) {
             StoreFiles.write(index, zeros.clear().limit((int) Math.min(SLICE_BYTES, bytes - at)), start + at);

@@ -30,6 +30,9 @@ public record SpareBase(Path directory) {
      * @param cursor 0 at first, then what the last call returned
      */
     public long wipe(long cursor) {
+        if (cursor == 0) {
+            PrefixDirectory.delete(directory);
+        }
         boolean moreBlocks = wipe(directory.resolve(Base.BLOCKS), cursor);
         boolean moreIndex = wipe(directory.resolve(Base.INDEX), cursor);
         return moreBlocks || moreIndex ? cursor + STEP_BYTES : WIPED;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,9 @@ public final class StreamStore implements AutoCloseable {
     private volatile boolean closed;
     /** The segment to append to. None after opening, since the recovered ones are mapped without room. */
     private @Nullable Segment tail;
+
+    /** Sees each chunk before any look-up can. Guarded by the table's lock. */
+    private Consumer<StreamChunk> listener = _ -> {};
 
     private StreamStore(
             StreamFiles files,
@@ -144,6 +148,14 @@ public final class StreamStore implements AutoCloseable {
                 append(chunk);
             }
             return true;
+        }
+    }
+
+    /** Replaces the listener, and returns the offset from which on that will see all. */
+    long listen(Consumer<StreamChunk> next) {
+        synchronized (table) {
+            listener = next;
+            return stored.position();
         }
     }
 
@@ -410,6 +422,7 @@ public final class StreamStore implements AutoCloseable {
         }
         StreamState next = stored.then(chunk.end());
         completeAt = next.completeAt();
+        listener.accept(chunk);
         table.add(chunk, segment, segment.file.size() - size);
         stored = next;
     }

@@ -64,6 +64,15 @@ class ExamplesIT {
         """);
     }
 
+    @Test
+    void peopleYouMayKnow() {
+        assertThat(runPython("people_you_may_know.py")).isEqualTo("""
+        [(17, 132), (17, 131), (17, 130)]
+        [(17, 131), (17, 900), (17, 130)]
+        [(17, 149), (17, 147)]
+        """);
+    }
+
     /** For an example that makes its own datasets. */
     private String runPython(String source) {
         assumeInstalled("python3", "-c", "import httpx, httptools");

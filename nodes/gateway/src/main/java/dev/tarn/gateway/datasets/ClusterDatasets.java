@@ -43,17 +43,7 @@ public record ClusterDatasets(TarnClient client, Admin admin, OverviewCache over
     public CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
         return client.raw(dataset)
-                .getAllAsync(
-                        current -> {
-                            DatasetCodec codec = DatasetCodec.of(current);
-                            if (view != null) {
-                                // Refuses a bad view here, before any server is asked.
-                                codec.view(view);
-                            }
-                            return keys.apply(codec.keys());
-                        },
-                        view,
-                        options);
+                .getAllAsync(current -> keys.apply(DatasetCodec.of(current).keysFor(view)), view, options);
     }
 
     @Override

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import dev.tarn.client.Listing;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.ReadTrace;
@@ -40,13 +42,16 @@ public final class GetDocument implements Json.Content {
 
     private final ReadOptions options;
     private final boolean quotesLongs;
+    private final boolean listed;
 
     private GetDocument(
             ReadResult<byte[]> result,
             @Nullable List<String> fields,
             boolean whole,
             ReadOptions options,
-            boolean quotesLongs) {
+            boolean quotesLongs,
+            boolean listed) {
+        this.listed = listed;
         this.quotesLongs = quotesLongs;
         this.result = result;
         this.fields = fields;
@@ -84,7 +89,21 @@ public final class GetDocument implements Json.Content {
             boolean quotesLongs) {
         boolean whole = fields == null || (options.heldPush() == 0 && areAll(fields, datasets.known(dataset)));
         return datasets.read(dataset, keys, fields == null || whole ? null : new View.Fields(fields), options)
-                .thenApply(result -> new GetDocument(result, fields, whole, options, quotesLongs));
+                .thenApply(result -> new GetDocument(result, fields, whole, options, quotesLongs, false));
+    }
+
+    /** Lists the rows of a prefix. */
+    public static CompletableFuture<GetDocument> list(
+            Datasets datasets,
+            String dataset,
+            Function<KeyCodec, byte[]> prefix,
+            Listing listing,
+            @Nullable List<String> fields,
+            ReadOptions options,
+            boolean quotesLongs) {
+        View rows = listing.of(fields == null ? null : new View.Fields(fields));
+        return datasets.read(dataset, codec -> List.of(prefix.apply(codec)), rows, options)
+                .thenApply(result -> new GetDocument(result, fields, fields == null, options, quotesLongs, true));
     }
 
     /** Whole values cost a server less than a projection does, and the gateway may hold them already. */
@@ -109,8 +128,37 @@ public final class GetDocument implements Json.Content {
     @Override
     public void writeTo(JsonGenerator json) throws IOException {
         start(result, options, json);
+        if (listed) {
+            json.writeFieldName("keys");
+            writeKeys(result, quotesLongs, json);
+        }
         writeValues(json);
         json.writeEndObject();
+    }
+
+    /** A list's keys, as an array. */
+    public static void writeKeys(ReadResult<byte[]> rows, boolean quotesLongs, JsonGenerator json) throws IOException {
+        KeyCodec codec = DatasetCodec.of(rows.dataset()).keys();
+        json.writeStartArray();
+        for (byte[] key : rows.listedKeys()) {
+            writeKey(codec.toJson(key), quotesLongs, json);
+        }
+        json.writeEndArray();
+    }
+
+    /** A composite key. */
+    public static void writeKey(JsonNode key, boolean quotesLongs, JsonGenerator json) throws IOException {
+        json.writeStartArray();
+        for (JsonNode part : key) {
+            if (part.isLong() && !quotesLongs) {
+                json.writeNumber(part.longValue());
+            } else if (part.isBoolean()) {
+                json.writeBoolean(part.booleanValue());
+            } else {
+                json.writeString(part.asText());
+            }
+        }
+        json.writeEndArray();
     }
 
     public ReadResult<byte[]> result() {
@@ -147,6 +195,9 @@ public final class GetDocument implements Json.Content {
         Optional.ofNullable(options.trace())
                 .ifPresent(trace ->
                         metadata.put("trace", new String(Json.write(json -> writeCalls(trace, json)), UTF_8)));
+        if (listed) {
+            metadata.put("keys", new String(Json.write(json -> writeKeys(result, quotesLongs, json)), UTF_8));
+        }
         stream.writeTo(out, metadata.buildOrThrow());
     }
 

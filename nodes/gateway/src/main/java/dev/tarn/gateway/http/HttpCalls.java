@@ -2,6 +2,7 @@ package dev.tarn.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.Listing;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
 import dev.tarn.client.Session;
@@ -40,19 +41,29 @@ public record HttpCalls(Datasets datasets) {
         return traced(options, prepareGet(dataset, body).apply(options));
     }
 
+    CompletableFuture<GetDocument> list(String dataset, JsonNode json) {
+        JsonObject body = readBody(json, "prefix", "order_by", "limit");
+        ReadOptions options = options(body);
+        return traced(options, prepareList(dataset, body).apply(options));
+    }
+
     /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */
     CompletableFuture<List<GetDocument>> getSeveral(JsonNode json) {
         List<JsonNode> items = new JsonObject(json, "gets").array("gets");
         Inputs.checkDatasets(items.size());
         Limits.check(
                 "The number of keys in all gets",
-                items.stream().mapToLong(item -> item.path("keys").size()).sum(),
+                items.stream().mapToLong(HttpCalls::mostKeys).sum(),
                 Inputs.KEYS_IN_ALL_GETS);
         Together call = datasets.together();
         List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
-            JsonObject body = readBody(item, "dataset", "keys");
+            boolean lists = item.hasNonNull("prefix");
+            JsonObject body = lists
+                    ? readBody(item, "dataset", "prefix", "order_by", "limit")
+                    : readBody(item, "dataset", "keys");
             String dataset = body.text("dataset");
-            Function<ReadOptions, CompletableFuture<GetDocument>> get = prepareGet(dataset, body);
+            Function<ReadOptions, CompletableFuture<GetDocument>> get =
+                    lists ? prepareList(dataset, body) : prepareGet(dataset, body);
             ReadOptions options = options(body);
             return () -> call.add(dataset, options, given -> traced(given, get.apply(given)));
         });
@@ -62,12 +73,25 @@ public record HttpCalls(Datasets datasets) {
                 .thenApply(done -> sent.stream().map(CompletableFuture::join).toList());
     }
 
+    /** A list counts as its limit, or as the most rows that a prefix may have. */
+    private static long mostKeys(JsonNode get) {
+        return get.hasNonNull("prefix")
+                ? Math.clamp(get.path("limit").asLong(Limits.KEYS_PER_REQUEST), 1, Limits.KEYS_PER_REQUEST)
+                : get.path("keys").size();
+    }
+
     CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
-        JsonObject body = readBody(json, "keys", "field", "query", "metric", "top_k");
-        List<JsonNode> keys = body.array("keys");
+        JsonObject body = readBody(json, "prefix", "keys", "field", "query", "metric", "top_k");
+        if (body.has("keys") && body.has("prefix")) {
+            throw Inputs.invalid("Give \"keys\" or \"prefix\", not both");
+        }
+        List<JsonNode> keys = body.has("prefix") ? List.of(body.get("prefix")) : body.array("keys");
         View view =
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
         Integer topK = body.has("top_k") ? body.count("top_k") : null;
+        if (body.has("prefix")) {
+            view = (topK == null ? Listing.ALL : Listing.ALL.limit(topK)).of(view);
+        }
         ReadOptions options = options(body);
         return traced(
                 options,
@@ -102,6 +126,16 @@ public record HttpCalls(Datasets datasets) {
         boolean quotesLongs = quotesLongs(body);
         return options -> GetDocument.read(
                 datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options, quotesLongs);
+    }
+
+    private Function<ReadOptions, CompletableFuture<GetDocument>> prepareList(String dataset, JsonObject body) {
+        JsonNode prefix = body.get("prefix");
+        Listing ordered = body.has("order_by") ? Listing.ALL.orderBy(body.text("order_by")) : Listing.ALL;
+        Listing listing = body.has("limit") ? ordered.limit(body.count("limit")) : ordered;
+        List<String> fields = fields(body);
+        boolean quotesLongs = quotesLongs(body);
+        return options -> GetDocument.list(
+                datasets, dataset, codec -> codec.fromJson(prefix), listing, fields, options, quotesLongs);
     }
 
     private static @Nullable List<String> fields(JsonObject body) {

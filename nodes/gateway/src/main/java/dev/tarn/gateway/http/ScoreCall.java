@@ -13,7 +13,9 @@ import dev.tarn.gateway.datasets.GetDocument;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.KeyCodec;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP request for scores. Fields take a second read of the same version, so that servers send only those of the best keys.
  *
+ * @param keys for a {@link View.Rows}, the one prefix
  * @param topK null for all scores, in the order of the keys
  */
 record ScoreCall(
@@ -48,10 +51,16 @@ record ScoreCall(
         AtomicReference<List<byte[]>> encoded = new AtomicReference<>(List.of());
         return datasets.read(
                         dataset,
-                        codec -> encoded.updateAndGet(_ -> HttpCalls.each("keys", keys, codec::fromJson)),
+                        codec -> encoded.updateAndGet(
+                                _ -> HttpCalls.each(isList() ? "prefix" : "keys", keys, codec::fromJson)),
                         view,
                         options)
-                .thenCompose(result -> withFields(result, requireNonNull(encoded.get()), tries));
+                .thenCompose(result ->
+                        withFields(result, isList() ? result.listedKeys() : requireNonNull(encoded.get()), tries));
+    }
+
+    private boolean isList() {
+        return view instanceof View.Rows;
     }
 
     private CompletableFuture<Json.Content> withFields(ReadResult<byte[]> result, List<byte[]> encoded, int tries) {
@@ -80,7 +89,8 @@ record ScoreCall(
                                     Math.max(result.lagMs(), second.lagMs()),
                                     Math.max(result.streamLagMs(), second.streamLagMs()),
                                     result.dataset(),
-                                    result.label());
+                                    result.label(),
+                                    result.listedKeys());
                     return completedFuture(out -> write(staler, scores, top, values, out));
                 });
     }
@@ -93,13 +103,23 @@ record ScoreCall(
             JsonGenerator out)
             throws IOException {
         GetDocument.start(result, options, out);
+        if (top == null && isList()) {
+            out.writeFieldName("keys");
+            GetDocument.writeKeys(result, quotesLongs, out);
+        }
         if (top == null) {
             out.writeObjectField("scores", scores.values());
         } else {
             out.writeArrayFieldStart("top");
             for (Scores.Ranked ranked : top) {
                 out.writeStartObject();
-                out.writeObjectField("key", keys.get(ranked.index()));
+                out.writeFieldName("key");
+                if (isList()) {
+                    KeyCodec codec = DatasetCodec.of(result.dataset()).keys();
+                    GetDocument.writeKey(codec.toJson(result.listedKeys().get(ranked.index())), quotesLongs, out);
+                } else {
+                    out.writeObject(keys.get(ranked.index()));
+                }
                 out.writeNumberField("index", ranked.index());
                 out.writeNumberField("score", ranked.score());
                 out.writeEndObject();

@@ -5,6 +5,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Partitions;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class HostedBase {
     private static final Logger LOG = LoggerFactory.getLogger(HostedBase.class);
     private static final long RETRY_MS = 1_000;
+    private static final long INDEX_RETRY_MS = 30_000;
     private static final long WARM_BYTES = 256L << 20;
 
     private static final String NO_DICTIONARY = "A partition of a compressed push lacks its dictionary";
@@ -51,6 +53,7 @@ public final class HostedBase {
     private final Host host;
     private final Executor slowWork;
     private final Path dir;
+    private final KeyPlacement placement;
     private Push push;
     private Stage stage = Stage.OPENING;
     /** Of this copy of the base. */
@@ -69,6 +72,7 @@ public final class HostedBase {
         host = replica.host();
         activity = replica.life().child(this::crashed);
         slowWork = host.resources().slowWork();
+        placement = KeyPlacement.of(replica.dataset().getSpec());
         dir = host.disk().baseDir(replica.id(), push.getId());
         open(() -> {});
     }
@@ -165,6 +169,7 @@ public final class HostedBase {
             return Optional.of(
                     PushFailure.newBuilder().setMessage(NO_DICTIONARY).build());
         }
+        indexPrefixes(base);
         base.warm(WARM_BYTES);
         if (States.push(replica.dataset(), push.getRewrites())
                 .filter(Push::getPatch)
@@ -173,6 +178,24 @@ public final class HostedBase {
             var _ = base.filter();
         }
         return Optional.empty();
+    }
+
+    private boolean indexPrefixes(Base base) {
+        if (placement.columns() > 0) {
+            base.indexPrefixes(placement, host.room()::takeForBase);
+        }
+        return true;
+    }
+
+    /** For a base that an earlier release sealed, or that a crash left so. Gets are answered meanwhile. */
+    private void indexPrefixesLate() {
+        Base base = store;
+        if (placement.columns() > 0 && base != null && base.prefixes() == null) {
+            activity.when(
+                    replica.jobs().use(activity, slowWork, () -> indexPrefixes(base)),
+                    _ -> {},
+                    _ -> activity.after(INDEX_RETRY_MS, this::indexPrefixesLate));
+        }
     }
 
     private void notSealed(TarnException cause) {
@@ -197,6 +220,7 @@ public final class HostedBase {
         } else {
             stage = Stage.WHOLE;
             check = new LayerCheck(replica, this);
+            indexPrefixesLate();
             replica.basesChanged();
         }
     }

@@ -27,6 +27,7 @@ public final class HostedStream {
     /** The freshness that holds once the stream reaches each position. */
     private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
 
+    private final PrefixKeeper prefixes;
     private boolean trimming;
     private @Nullable Sizes sizes;
 
@@ -39,6 +40,7 @@ public final class HostedStream {
                 replica::dataset,
                 replica.host().resources().sizes().liveChunk());
         deltas = new HostedDeltas(replica, view.stream(), writer, activity);
+        prefixes = new PrefixKeeper(replica, view, activity);
     }
 
     /** The stream store, and then those of its deltas. Any thread may ask. */
@@ -82,6 +84,7 @@ public final class HostedStream {
 
     /** Blocks. Call it once its jobs have ended. */
     void close() {
+        prefixes.close();
         deltas.close();
         writer.close();
         store().close();
@@ -118,6 +121,7 @@ public final class HostedStream {
 
     /** Lets go of what lies below the dataset's trim mark. */
     void trim(HostedReplica replica) {
+        prefixes.work();
         long mark = replica.dataset().getTrim(replica.streamPartition());
         if (trimming || replicating.stopped() || mark <= store().state().trim()) {
             return;

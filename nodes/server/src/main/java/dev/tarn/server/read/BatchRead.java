@@ -15,9 +15,11 @@ import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.get.RowsCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.records.HiddenRows;
+import dev.tarn.records.RowOrder;
 import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
@@ -78,6 +80,12 @@ final class BatchRead {
     /** Of the control state, and of the replicas that lack what the request asks for. */
     private long behindFreshAsOfMs;
 
+    /** Made for the first list. */
+    private @Nullable ListRead list;
+
+    /** For a list that is answered: the replica that has all its keys. */
+    private @Nullable Held listed;
+
     private @Nullable DatasetView dataset;
 
     private @Nullable Exchange exchange;
@@ -132,6 +140,9 @@ final class BatchRead {
         if (request.version() < found.currentVersion() && nowMs - controlFreshAsOfMs > SWAP_MS) {
             found.reads().noteEarlierVersion(request.version(), nowMs);
         }
+        if (request.view() instanceof View.Rows) {
+            admitPrefix(nowMs);
+        }
         if (slots.length < request.count()) {
             slots = new int[request.count()];
             replicas = new Held[request.count()];
@@ -151,6 +162,29 @@ final class BatchRead {
         end = lookups.count();
         label = partitions.label();
         checkpointed = partitions.anyCheckpointed();
+    }
+
+    /** Puts the keys that may begin with the prefix in its place, or none if the list is refused. */
+    private void admitPrefix(long nowMs) {
+        list = list == null ? new ListRead() : list;
+        list.begin(request, source().placement());
+        int partition =
+                source().placement().partition(request.keyBytes(), request.keyOffset(0), request.keyLength(0), 0);
+        Held held = partitions.find(source(), partition, request.version(), nowMs);
+        Outcome refusal = held == null ? partitions.refusal() : checkPosition(held, request.minPosition(0));
+        if (held == null || refusal != null) {
+            list.refuse(request, requireNonNull(refusal));
+            return;
+        }
+        // A checkpoint or a rewrite may lack a key that is gone, which another replica would still list from its
+        // earlier layers.
+        long lowest = dataset().hasLedger()
+                ? held.version().minPosition()
+                : held.version().answersFrom();
+        if (list.expand(request, held, group.lane, lowest)) {
+            listed = held;
+            streamFreshAsOfMs = held.freshAsOfMs();
+        }
     }
 
     /** Leaves in {@code replicas} those whose erasures each key was sifted against. */
@@ -174,6 +208,9 @@ final class BatchRead {
     }
 
     private @Nullable Held replicaOf(int key, long nowMs) {
+        if (listed != null) {
+            return listed;
+        }
         int partition = source().placement()
                 .partition(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
         return partitions.find(source(), partition, request.version(), nowMs);
@@ -184,13 +221,11 @@ final class BatchRead {
         if (held == null) {
             return refused(partitions.refusal());
         }
-        if (request.minPosition(key) > 0 && held.replica().predatesLoss()) {
-            return refused(Outcome.NOT_SERVING);
+        Outcome refusal = checkPosition(held, request.minPosition(key));
+        if (refusal != null) {
+            return refused(refusal);
         }
         long needed = Math.max(held.version().minPosition(), request.minPosition(key));
-        if (held.state().position() < needed) {
-            return refuseAsBehind(held, needed);
-        }
         StreamErasures erasures = held.erasures();
         Outcome instead = erasures == null || (sifted != null && !group.sieve.mayBeErased(key))
                 ? null
@@ -212,6 +247,15 @@ final class BatchRead {
         return lookup;
     }
 
+    /** Null if the replica has come far enough for its version and for a session. */
+    private @Nullable Outcome checkPosition(Held held, long sessionPosition) {
+        if (sessionPosition > 0 && held.replica().predatesLoss()) {
+            return Outcome.NOT_SERVING;
+        }
+        long needed = Math.max(held.version().minPosition(), sessionPosition);
+        return held.state().position() < needed ? refuseAsBehind(held, needed) : null;
+    }
+
     /** Null if the key is not erased. */
     private @Nullable Outcome checkErased(int key, Held held, StreamErasures erasures) {
         long offset;
@@ -229,7 +273,7 @@ final class BatchRead {
     }
 
     private boolean answersNoKey() {
-        return first == end && erased.isEmpty();
+        return first == end && erased.isEmpty() && listed == null;
     }
 
     /** Null if a patch can't be read. */
@@ -255,10 +299,10 @@ final class BatchRead {
         }
     }
 
-    private int refuseAsBehind(Held held, long needed) {
+    private Outcome refuseAsBehind(Held held, long needed) {
         awaitedPositions.merge(held.partition(), needed, Math::max);
         behindFreshAsOfMs = Math.min(behindFreshAsOfMs, held.freshAsOfMs());
-        return refused(held.state().position() < held.version().minPosition() ? Outcome.NO_VERSION : Outcome.BEHIND);
+        return held.state().position() < held.version().minPosition() ? Outcome.NO_VERSION : Outcome.BEHIND;
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -296,9 +340,11 @@ final class BatchRead {
      * @param nowMs any time since the request arrived. The client counts the lag from when it sent that
      */
     ByteBuf answer(long nowMs) {
-        View wanted = request.view();
+        ListRead rows = request.view() instanceof View.Rows asked ? rankRows(asked) : null;
+        int[] chosen = rows == null ? null : rows.chosen();
+        View wanted = View.ofEachRow(request.view());
         ViewRead view = wanted == null ? null : group.prepareView(source(), request.schemas(), wanted);
-        int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(first, end), Limits.REQUEST_BYTES) : 0;
+        int valueBytes = view == null ? (int) Math.min(locatedBytes(chosen), Limits.REQUEST_BYTES) : 0;
         if (valueBytes > group.lane.maxBytes) {
             throw new Postponed(ReadTier.LARGE);
         }
@@ -306,17 +352,34 @@ final class BatchRead {
                 .allocate(ReplyCodec.HEADER_BYTES
                         + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES
                         + valueBytes
+                        + (rows == null ? 0 : rows.overheadBytes())
                         + ReplyCodec.MAX_TRAILER_BYTES);
         try {
             int start = out.writerIndex();
-            out.writerIndex(start + ReplyCodec.HEADER_BYTES);
+            out.writerIndex(start + ReplyCodec.HEADER_BYTES + (rows == null ? 0 : RowsCodec.HEAD_BYTES));
             // No client decompresses a value that has a position.
             boolean asStored = request.asStored()
                     && !(checkpointed && partitions.isCompressed())
                     && view == null
+                    && chosen == null
                     && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
-            writeAnswers(out, view, storedBytes);
+            CheckedAnswers checked = new CheckedAnswers(group, source(), view, out, storedBytes);
+            if (rows == null) {
+                for (int key = 0; key < request.count(); key++) {
+                    writeAnswer(key, out, checked, storedBytes);
+                }
+                if (checked.hasAbsent() && source().doubtsAbsence(request.version()) && !isHandover()) {
+                    throw DurationKeys.doubt(dataset());
+                }
+            } else {
+                rows.write(
+                        out,
+                        start + ReplyCodec.HEADER_BYTES,
+                        storedBytes,
+                        key -> writeAnswer(key, out, checked, storedBytes),
+                        group.lane);
+            }
             ReplyCodec.writeTrailer(
                     out,
                     answersNoKey() ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs),
@@ -335,13 +398,35 @@ final class BatchRead {
                     out.writerIndex(start),
                     source().currentVersionFor(request.version(), request.abroad()),
                     lagMs,
-                    request.count(),
-                    storedBytes);
+                    rows == null ? request.count() : 1,
+                    rows == null ? storedBytes : 0);
             return out.writerIndex(start + replyBytes);
         } catch (RuntimeException e) {
             out.release();
             throw e;
         }
+    }
+
+    /** Chooses and orders a list's rows, if it asks for that. */
+    private ListRead rankRows(View.Rows asked) {
+        ListRead rows = requireNonNull(list);
+        rows.checkGathered();
+        if (asked.isRanked() && request.count() > 0) {
+            RowOrder order = new RowOrder(source().codec().showing(request.schemas()), asked);
+            ViewRead view = group.prepareView(source(), request.schemas(), order.needed());
+            CheckedAnswers checked = new CheckedAnswers(group, source(), view, rows.scratch(), 0);
+            rows.rank(asked, order, key -> writeAnswer(key, rows.scratch(), checked, 0));
+        }
+        return rows;
+    }
+
+    /** @param keys null for all */
+    private long locatedBytes(int @Nullable [] keys) {
+        return keys == null
+                ? lookups.locatedBytes(first, end)
+                : Arrays.stream(keys)
+                        .mapToLong(key -> lookups.locatedBytes(slots[key]))
+                        .sum();
     }
 
     /** A request doesn't say from which other region it comes. */
@@ -357,34 +442,28 @@ final class BatchRead {
         return copied;
     }
 
-    private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
-        CheckedAnswers checked = new CheckedAnswers(group, source(), view, out, storedBytes);
-        for (int key = 0; key < request.count(); key++) {
-            int slot = slots[key];
-            if (slot < 0
-                    && erased.containsKey(key)
-                    && request.view() instanceof View.Fields fields
-                    && fields.hiddenToo()) {
-                byte[] value = HiddenRows.erased();
-                ReplyCodec.writeAnswerHead(out, Outcome.FOUND, erased.getOrDefault(key, 0L), value.length);
-                out.writeBytes(value);
-            } else if (slot < 0) {
-                ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], erased.getOrDefault(key, 0L), 0);
-            } else if (lookups.isUnchanged(slot)) {
-                ReplyCodec.writeUnchanged(out);
-            } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
-                ReplyCodec.writeEntryHead(
-                        out,
-                        copier.copiedBytes(slot),
-                        copier.headerBytes(slot),
-                        checkpointed ? requireNonNull(replicas[key]).version().answersFrom() : 0);
-            } else {
-                checked.write(slot, requireNonNull(replicas[key]));
-            }
+    /** True if the answer stands for an entry that has been copied as it is stored. */
+    private boolean writeAnswer(int key, ByteBuf out, CheckedAnswers checked, int storedBytes) {
+        int slot = slots[key];
+        if (slot < 0 && erased.containsKey(key) && request.view() instanceof View.Fields fields && fields.hiddenToo()) {
+            byte[] value = HiddenRows.erased();
+            ReplyCodec.writeAnswerHead(out, Outcome.FOUND, erased.getOrDefault(key, 0L), value.length);
+            out.writeBytes(value);
+        } else if (slot < 0) {
+            ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], erased.getOrDefault(key, 0L), 0);
+        } else if (lookups.isUnchanged(slot)) {
+            ReplyCodec.writeUnchanged(out);
+        } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
+            ReplyCodec.writeEntryHead(
+                    out,
+                    copier.copiedBytes(slot),
+                    copier.headerBytes(slot),
+                    checkpointed ? requireNonNull(replicas[key]).version().answersFrom() : 0);
+            return true;
+        } else {
+            checked.write(slot, requireNonNull(replicas[key]));
         }
-        if (checked.hasAbsent() && source().doubtsAbsence(request.version()) && !isHandover()) {
-            throw DurationKeys.doubt(dataset());
-        }
+        return false;
     }
 
     private long lagMs(long nowMs) {
@@ -409,6 +488,7 @@ final class BatchRead {
         partitions.clear();
         awaitedPositions.clear();
         erased.clear();
+        listed = null;
         dataset = null;
         exchange = null;
     }
@@ -452,8 +532,11 @@ final class BatchRead {
         return request.timeoutMs();
     }
 
+    /** Whether it needs only parts of its records. */
     boolean hasView() {
-        return request.view() != null;
+        return request.view() instanceof View.Rows rows
+                ? rows.each() != null || rows.isRanked()
+                : request.view() != null;
     }
 
     Exchange exchange() {

@@ -34,6 +34,7 @@ final class ViewRead {
         fields = switch (view) {
             case View.Score score -> List.of(score.field());
             case View.Fields named -> named.names();
+            case View.Rows _ -> throw new IllegalArgumentException("A list is no view of one row");
         };
         ifUnfinished = view instanceof View.Fields named && named.hiddenToo()
                 ? row -> HiddenRows.unfinished(row, codec, named.names())

@@ -4,6 +4,7 @@ import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamState;
 import dev.tarn.store.stream.StreamStore;
+import dev.tarn.store.stream.StreamedPrefixes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ public final class Replica {
     private final Freshness freshness = new Freshness();
     private volatile HeldVersion[] versions = {};
     private volatile boolean caughtUp;
+    private volatile @Nullable StreamedPrefixes prefixes;
     private volatile boolean stopped;
     private volatile boolean predatesLoss;
     private volatile boolean lacksKeys;
@@ -40,6 +42,15 @@ public final class Replica {
 
     public StreamStore stream() {
         return stream;
+    }
+
+    /** Null unless the dataset is placed by a prefix. */
+    public @Nullable StreamedPrefixes prefixes() {
+        return prefixes;
+    }
+
+    public void setPrefixes(StreamedPrefixes ofItsStream) {
+        prefixes = ofItsStream;
     }
 
     /** Whether it has caught up since it started, lacks nothing below its position, and is sound. */

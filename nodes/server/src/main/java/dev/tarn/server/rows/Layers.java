@@ -158,6 +158,13 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             return new Beneath(base, null, cut, Long.MIN_VALUE);
         }
 
+        /** Whether one of its bases holds that key for a part, a note or a carried delete, and not for a row. */
+        public boolean isInternal(byte[] bytes, int start, int length) {
+            return Checkpoint.isPartKey(pushId, bytes, start, length)
+                    || Checkpoint.isPartKey(~pushId, bytes, start, length)
+                    || (checkpoint != null && Checkpoint.isPartKey(checkpoint.mark(), bytes, start, length));
+        }
+
         /** Of the base's rows and the checkpoint's alike. The first call for a base reads its first block. */
         public Coding coding() {
             return base == null ? Coding.PLAIN : base.coding();

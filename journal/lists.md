@@ -1,0 +1,50 @@
+# Listing all rows of a prefix
+
+## The problem
+
+`--place-by` put a member's rows into one partition, but nothing could list them: bases are unsorted, and both indexes hold only hashes of whole keys.
+The last round's features bred about a hundred bugs where two met, so the rule was that a directory only proposes keys, and the get's look-up decides.
+
+## The ten meetings
+
+| It meets | What happens |
+|---|---|
+| A swap | A base gets its directory in its seal, so a version that is ready can be listed |
+| A rollback | Each base keeps its directory. The stream's keys are filtered by the version's lowest cut |
+| A patch | Its base proposes keys too, its deletes included. The look-up finds the owner |
+| A group | To the client a list is a get of one key, so `GroupRead` needs nothing |
+| An erasure | The look-up says absent, and its position counts. A rewrite may have dropped the key, so with a ledger a list names at least the version's lowest position. Directories hold keys, so a spare base loses its directory, and a trim sweeps the stream's |
+| An expiry | The look-up decides |
+| A session | The answer's position is the highest of all candidates, absent ones and those past the limit too. A checkpoint's position counts even with no candidate |
+| A growth | A prefix never splits. A child's base may list its sibling's prefixes, which nobody asks it for |
+| A restore | A new base and checkpoint layer, each with a directory. Parts, notes and carried deletes have keys that begin with a random id, which a short prefix can match by chance, so they are filtered |
+| An accepted loss | A replica that is rebuilt gets a new stream store and directory. The get's check of `predatesLoss` is shared |
+
+## Decisions
+
+- **The wire.** A list is a view whose one key is the prefix, and whose value is the reply that a get of the rows would have had. Sessions, hedges, versions, groups, quotas and the
+  embedded reader then needed no new code, and entries still go out as stored. Release 0.5.0 takes any unknown view for a score, so a list carries a length of -1 where a score has its field's. It then refuses it as malformed.
+- **The base's directory holds keys, not places.** Places would take 6 bytes a key in place of 18, but a cold list would read each entry to learn its key, before the look-up could tell whether that entry is needed.
+- **Buckets, not a slot for each prefix.** A counting sort through a file then builds it without heap. A prefix with millions of keys slows the few that share its bucket, so large buckets leave the network thread.
+- **The stream's directory listens to the store.** A first design read new chunks at each list. That costs a file read for each list under writes. It is on the heap, since an off-heap table of growing buckets needs an allocator.
+  It isn't stored, so a restart reads the stream once. The index's hints have no keys.
+- **A huge streamed prefix keeps only its newest 10,001 keys.** For any cut the list is then either whole or refused. A cap on the bucket, which was tried first, refused the prefix's neighbours too, and splits spread that.
+- **Ranking reads each row twice,** first the order's field and then the chosen rows. A merged row can change in between, so the second position must equal the first, or the list starts again.
+- **Unranked lists are sorted by the client,** which keeps the server at the cost of a get.
+
+## Figures
+
+`ListBenchmark` times a server's CPU without the socket, on a million shuffled rows of 5,000 members. Each figure is the median of 15 turns in one run, on cores that other work shared.
+
+| Rows of a list | Get of the 200 keys, µs | List, µs | Top 20 by a field, µs |
+|---|--:|--:|--:|
+| 100 B, in memory | 42.6 | 45.6 | 123.5 |
+| The same, a tenth streamed | 44.0 | 46.9 | 108.8 |
+
+A top 20 sends 2.7 KB, and the list 31 KB. The directory of the million keys has 18.5 MB, and took 0.8 to 1.8 s to build.
+
+## Not built
+
+- Paging, which would need a pinned position, and `--whole-prefixes` for patches.
+- A stored directory of the stream. Until a restarted replica has read its stream, it refuses lists as not serving, and clients then avoid it for gets of that partition too.
+- A client doesn't try another replica when one of release 0.5.0 refuses a list.

@@ -1,0 +1,71 @@
+package dev.tarn.server.host;
+
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.work.Activity;
+import dev.tarn.store.stream.StreamedPrefixes;
+
+/** Keeps the {@link StreamedPrefixes} of a dataset that is placed by a prefix: reads the stream once, and sweeps after each trim. */
+final class PrefixKeeper {
+    private static final long RETRY_MS = 1_000;
+
+    private final HostedReplica replica;
+    private final Replica view;
+    private final Activity activity;
+    private final KeyPlacement placement;
+    private long sweptTo;
+    private boolean working;
+
+    PrefixKeeper(HostedReplica replica, Replica view, Activity activity) {
+        this.replica = replica;
+        this.view = view;
+        this.activity = activity;
+        placement = KeyPlacement.of(replica.dataset().getSpec());
+        sweptTo = view.stream().state().trim();
+        if (placement.columns() > 0) {
+            begin();
+        }
+    }
+
+    private void begin() {
+        view.setPrefixes(new StreamedPrefixes(view.stream(), placement));
+    }
+
+    /** Call it on the loop, at the start and whenever the stream may have been trimmed. */
+    void work() {
+        StreamedPrefixes prefixes = view.prefixes();
+        long trim = view.stream().state().trim();
+        if (working || prefixes == null || activity.stopped()) {
+            return;
+        }
+        if (!prefixes.isCaughtUp()) {
+            run(prefixes::catchUp);
+        } else if (trim > sweptTo) {
+            sweptTo = trim;
+            run(prefixes.isDropped() ? this::begin : prefixes::sweep);
+        }
+    }
+
+    private void run(Runnable step) {
+        working = true;
+        Runnable again = () -> {
+            working = false;
+            work();
+        };
+        activity.when(
+                replica.jobs().use(activity, replica.host().resources().slowWork(), () -> {
+                    step.run();
+                    return true;
+                }),
+                _ -> again.run(),
+                _ -> activity.after(RETRY_MS, again));
+    }
+
+    /** Call it once its jobs have ended. */
+    void close() {
+        StreamedPrefixes prefixes = view.prefixes();
+        if (prefixes != null) {
+            prefixes.close();
+        }
+    }
+}
