@@ -12,6 +12,7 @@ Files and Spark also ran the checks in two orders, so a new check would have bee
 | **Each manifest has a percentage for each column,** a byte each, by the field's position | Chosen. A confirmed change becomes the next night's norm, and a rollback brings its own norm back |
 
 The tasks count on the encoded values, so every input format and Spark share the code. A task counts its first 4,096 rows, and then one key in 64.
+That took 8 to 15 ns of CPU a row, for 15 columns on one thread, in six rounds of 20 million rows on busy cores. I didn't time a whole push with and without it.
 The fold never reads the percentages, so they need no format. A controller of 0.5.0 drops them, and the next push then goes unchecked.
 
 ## The rule

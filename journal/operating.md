@@ -25,7 +25,7 @@ and a dataset with another key would then delete row 0. For the same reason `--o
 | Option | Verdict |
 |---|---|
 | Nodes take any certificate of the organisation's authority | Tarn reads rights from the subject, so whoever gets such a subject signed is a node. Renewal, retiring and users would each need a second path. Not built |
-| **The organisation issues an intermediate for the cluster** | Chosen. All commands work as before, and clients can trust the organisation's root. It doesn't suit one that never hands out an authority |
+| **The organisation issues an intermediate for the cluster** | Chosen. All commands work as before, and clients can trust the organisation's root. It doesn't suit one that never hands out an authority. Only `init` has run with one, and not a rotation to it |
 
 ## The audit log
 

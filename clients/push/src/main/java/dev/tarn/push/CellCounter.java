@@ -17,7 +17,7 @@ public final class CellCounter {
     private static final int EXACT_ROWS = 4096;
     private static final int SAMPLE_ONE_IN = 64;
 
-    /** @param filled by the position of each field in the push's newest schema */
+    /** The rows of a task, and how many fill each field, by its position in the push's newest schema. */
     public record Counts(long rows, List<Long> filled) implements Serializable {
         static final Counts NONE = new Counts(0, List.of());
     }

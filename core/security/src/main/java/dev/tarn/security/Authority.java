@@ -75,7 +75,7 @@ public final class Authority {
         init(null);
     }
 
-    /** @param given the file of a {@link GivenAuthority}, or null to make one */
+    /** Makes what is missing, with the {@link GivenAuthority} in that file if there is one. */
     public void init(@Nullable Path given) throws IOException, GeneralSecurityException {
         if (!Files.exists(folder.trusted())) {
             addAuthority("", given);

@@ -24,8 +24,13 @@ public final class ErasureRules {
 
     /** How soon erased bytes should leave the disks. There is no limit until the dataset has an erasure. */
     public static long purgeMs(DatasetOrBuilder dataset) {
+        return dataset.hasLedger() ? purgeSettingMs(dataset) : Long.MAX_VALUE;
+    }
+
+    /** The limit that applies once the dataset has an erasure. */
+    public static long purgeSettingMs(DatasetOrBuilder dataset) {
         long chosen = dataset.getSpec().getPurgeMs();
-        return !dataset.hasLedger() ? Long.MAX_VALUE : chosen > 0 ? chosen : DEFAULT_PURGE_MS;
+        return chosen > 0 ? chosen : DEFAULT_PURGE_MS;
     }
 
     /** A restore appends its backup's ids, with their keys, even if it then fails. */

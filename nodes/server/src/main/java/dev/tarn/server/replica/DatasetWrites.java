@@ -16,7 +16,7 @@ public final class DatasetWrites {
     private long windowStartMs = NOT_STARTED;
     private DatasetTraffic last = DatasetTraffic.getDefaultInstance();
 
-    /** @param offset in the log, which chooses the sample */
+    /** Counts one write. Its offset in the log chooses the sample. */
     public void record(ByteString key, long offset) {
         writes.increment();
         sample.offer(key, offset);

@@ -39,7 +39,7 @@ final class SetCommand extends AdminCommand {
         ObjectNode summary = DatasetRows.summary(dataset);
         ObjectNode inForce = summary.deepCopy()
                 .put("checkpoint_ms", DatasetSettings.checkpointMs(dataset))
-                .put("purge_within_ms", ErasureRules.purgeMs(dataset));
+                .put("purge_within_ms", ErasureRules.purgeSettingMs(dataset));
         if (dataset.getSpec().getTtlMs() == 0) {
             inForce.remove("ttl_ms");
         }

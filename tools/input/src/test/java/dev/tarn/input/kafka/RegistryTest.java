@@ -274,8 +274,9 @@ class RegistryTest implements Screen.Schemas {
     @Test
     void aChangeEventGivesTheDatasetTheSchemaOfItsRow() {
         String envelope =
-                "{'type':'record','name':'E','fields':[{'name':'after','type':['null',%s]},{'name':'op','type':'string'}]}";
-        byQuery.put("/schemas/ids/20?subject=t-value", entry(envelope.formatted(ROW.formatted(N)), ""));
+                "{'type':'record','name':'E','fields':[{'name':'after','type':['null',%s]},{'name':'op','type':'string'}]}"
+                        .formatted(ROW.formatted(N));
+        byQuery.put("/schemas/ids/20?subject=t-value", entry(envelope, ""));
         debezium = true;
         Screen screen = screen(null, false);
         byte[] key = {'7'};
