@@ -5,8 +5,11 @@ CONTROL=1 leaves the restores out."""
 from cures_kit import *
 
 with Old() as c, Source() as kafka:
+    def start(program):
+        return c.start("ingest", NAME, "--brokers", kafka.address, "--topic", "views", "--add", "n", "--id", "event", "--delete-if", "gone", "--once", program=program)
+
     def ingest(program):
-        return c.show("ingest", NAME, "--brokers", kafka.address, "--topic", "views", "--add", "n", "--id", "event", "--delete-if", "gone", "--once", program=program)
+        return c.end(start(program))
 
     def views(*amounts):
         kafka.send("views", [("a", {"id": "a", "n": n, "event": f"e{n}", "gone": False}) for n in amounts])
@@ -28,7 +31,11 @@ with Old() as c, Source() as kafka:
     setup(ingest(TARN), "the first new run failed")
     restore(TARN, "new.backup")
     views(1000)
-    ingest(OLD)
+    # In format 6 the old feed is refused. Without a restore it goes on trying.
+    refused = start(OLD)
+    until(lambda: refused.poll() is not None, 40)
+    refused.terminate()
+    c.end(refused)
     views(1000, 10000)
     setup(ingest(TARN), "the last run failed")
     verdict([] if (read := c.read("a")) == [11111] else [f"five events add up to 11111, and the key reads {read}"])

@@ -18,7 +18,6 @@ STAND_INS = {
     "versions/nightly_push_is_refused_for_good_after_one_addition.py": ["H1507-one-addition-blocks-the-night.py"],
     "spark/confirmed_hole_lifts_feed_checks.py": ["S609-confirmed-hole-lifts-feed-checks.py"],
 }
-NEEDS_OWN_CLUSTER = r'\.kill|\.pause|\.wipe|"local"|SIGSTOP|c\.nodes\(|class \w+\(|c\.dir|"region"|"server"|"security"'
 VERDICTS = {0: "passed", 1: "SHOWN"}
 
 
@@ -50,7 +49,6 @@ def main():
     parser.add_argument("--port", type=int, default=21000, help="the first of 200 for each job")
     parser.add_argument("--seconds", type=int, default=1200)
     parser.add_argument("--only", default="", help="of 'ID SCRIPT'")
-    parser.add_argument("--running", help="the folder of a local cluster that is up, for the scripts that harm no node")
     parser.add_argument("--skip", default="^$")
     parser.add_argument("--logs", type=pathlib.Path, help="a folder for each run's output. A file named `stop` there ends the runner in good order")
     options = parser.parse_args()
@@ -70,8 +68,6 @@ def main():
         env = {**os.environ, "BAR_PORT": str(port), "PYTHONDONTWRITEBYTECODE": "1", **({"CONTROL": "1"} if mode == "control" else {})}
         ways = [("as it is", [SHARED / script], {})]
         text = (SHARED / script).read_text()
-        if options.running and "with Plain(" in text and not re.search(NEEDS_OWN_CLUSTER, text):
-            env["RUNNING"] = options.running
         if script in STAND_INS:
             ways = [("stand-in", [OWN / STAND_INS[script][0], *STAND_INS[script][1:]], {})]
         elif script in NUMBERED:

@@ -83,7 +83,7 @@ public final class RestoreJob {
         return hold(confirmed, false);
     }
 
-    /** @param separateKeys whether no other writer has the feeds' keys, so that other writes needn't wait for the feeds */
+    /** With {@code separateKeys}, the user says that no other writer has the feeds' keys, so other writes needn't wait for the feeds. */
     public CompletableFuture<ClusterState> hold(boolean confirmed, boolean separateKeys) {
         BeginRestore.Builder begin =
                 BeginRestore.newBuilder().setId(id).setConfirmed(confirmed).setSeparateKeys(separateKeys);

@@ -120,7 +120,8 @@ class EmptyRewritesTest {
             quiet.rebuildAll();
             quiet.runFor(20_000);
 
-            assertThat(answers(quiet, keys)).containsOnly(compressed ? REFUSED : VALUE);
+            assertThat(answers(quiet, keys))
+                    .allSatisfy(answer -> assertThat(answer).isEqualTo(compressed ? REFUSED : VALUE));
             assertThat(UpgradeWaits.ofDatasets(quiet.admin().state())).hasSize(compressed ? 1 : 0);
         });
     }
