@@ -495,3 +495,13 @@ Redis's `OUTCOME_UNKNOWN` for a saved write without a count is in the manual. It
 | W90 | **No.** Any threshold leaves a rest, but an id may be kept too long. The case without a leader had no attempt | A window that is 20 s longer on an existing Kafka, which covers one such step |
 | S1273 | For an export from before the first erasure, in another cluster. **Behind a checkpoint, a real attempt was undone for refusing a correct job** | Stopping only if the Spark application has read an export, as the entry says |
 | S1360 | **None is claimed.** The entry names a cure that was not built | Stopping the feeds at the start |
+
+## With the stream's dictionaries
+
+The simulated user's puts became long, so that the log forms spans, and that shifted every seed. Three schedules then failed for flaws of the tests.
+
+| Test | The flaw | Now |
+|---|---|---|
+| `UserFeed` | A message that was sent out of turn timed out, and a copy landed once its turn had come. It rightly counted, and the oracle didn't know it | Under faults it follows a message that is never sent. Without faults it is as before |
+| `StreamAudit` | Its bound allowed one key's entries for each record, and a copy of the ledger had several keys | It allows as much for each erased key |
+| `UserVersions` | It took a fresh cut for valid, though that has no pin. A checkpoint passed it while the controllers were away for 12 s | A refusal is excused only if a checkpoint began while the command ran |

@@ -1,4 +1,4 @@
-# Compression: the dictionary lives in the base
+# Compression: a push's dictionary lives in its base, and the stream's in the log
 
 At 15 KB a value, a server's time goes to moving bytes, so sending fewer is the only large gain. A trial
 (`trials/run ZstdTrial` at commit `3dde0a3`, zstd at level 3) showed what a trained dictionary adds:
@@ -60,3 +60,46 @@ it had cost 3.6. Without a dictionary, on a shared machine:
 A leader unpacks each value once to check it. Refusing to pack past a ratio of 32 would bound that work, but leave the sparsest
 vectors plain, so they are padded instead. We first unpacked at checkpoints, which undid the gain for a dataset that is only
 streamed; bases now take packed values too.
+
+## A dictionary for the stream
+
+The stream is 87% of the bytes between regions and four fifths of the log, and it shrank 2.8 times where a push shrank 4.3. The hard part is not the coding but the dictionary's life.
+`trials/StreamDictionaries.java` showed that training is needless. These are the same records of 15 KB, in one run on shared cores.
+
+| Dictionary | Level 1 | Level 3 | Level 5 |
+|---|--:|--:|--:|
+| None | 2.82 | 2.83 | 2.89 |
+| One earlier record | 3.54 | 3.68 | 4.11 |
+| Four earlier records | 3.68 | **4.18** | 4.68 |
+| Eight | 3.70 | 4.25 | 4.70 |
+| 48 KiB trained on 256 records | 3.75 | 4.27 | 4.75 |
+| µs to pack, with four records | 57 | **47** | 131 |
+
+Five designs were thought through, and only the last was built.
+
+| Design | Against it |
+|---|---|
+| One dictionary for a dataset, in the control state or a topic, from writer to reader | The write right excludes reading, and a dictionary is pieces of other writers' rows. Stores, deltas, checkpoints, backups and the clients of 0.5.0 would all have to know it. An erasure must retire it, which needs a fence against late writers |
+| The served push's dictionary | The same, and its push would have to stay for two more nights. A dataset that is only streamed has none |
+| A dictionary that ends at a time on the log's clock | A record past the end is acknowledged and doesn't count, which breaks a feed's chain of marks and a sequence's order. If log nodes refuse it instead, a step of the clock fails writes |
+| Each writer trains its own, and appends it to each partition | Copies for writers times partitions. It carries a key's bytes into other partitions and later times, which a purge would have to follow. The trim must lag by a time |
+| **The partition's leader stores a put against the puts just before it** | The log node unpacks and packs each put once more, and so does each region's leading server. Stores and replies stay at 2.8 |
+
+The leader assigns the offsets, so there is no race with a trim, no lease and no clock. The one rule is that **the log never starts inside a span**. Its meetings:
+
+| With | What happens |
+|---|---|
+| A trim | The leader ends the open span, reads on from the mark to the first tag, and trims to that span's start. A node erases only up to a start that a leader chose, so a wrong trim can still be undone |
+| A rollback | It reads nothing below the trim mark |
+| A rebuild or a takeover | The cursor meets a put whose dictionary it lacks, and reads the span once from its start |
+| A restore, a backup, a checkpoint, a growth | They read stores, which never see the form |
+| An erasure | The dictionary is ordinary records, which go with the trim. An erasure ends a span, so a trim past it leaves nothing earlier. A later write of the key can stay for one more trim, and the purge waits for it |
+| An accepted loss | The log loses only ends, and a dictionary comes before its users. A new epoch begins a new span, and each tag has a checksum of the dictionary |
+| Release 0.5.0 | Spans wait for format 6. Its clients and embedded readers get what they always got. Its `explain`, or an export after a loss, fails on such a put, and shows no other value |
+
+A put that can't be restored is never skipped: the cursor fails as it does for a truncated log. A put is padded to a quarter of its packed size, since fetches and budgets count the log's bytes.
+
+**Found on the way.** zstd-jni won't close a dictionary that a kept context still has, so the first version leaked its tables. An end-to-end test's log showed that.
+The simulated user's new long puts shifted its seeds, which showed three flaws of the tests themselves, listed in [changed-fault-tests.md](changed-fault-tests.md).
+
+**Left to try.** Level 5 would save another 11% for 85 µs a put. A server could keep its own spans in the stream store, but a reader needs one value alone, so replies would need a dictionary for each client.

@@ -216,9 +216,7 @@ public final class PushJob {
      * Has the push's values compressed with zstd. It trains the dictionary on the calling thread, for about a second. Call
      * it once, and wait for the result before starting a task or handing out the {@link #target}. If it fails, abort.
      *
-     * <p>Records of named features shrank 4.3 times, on disk and on the wire, and ids and floats hardly at all. It is off by
-     * default since it takes a pass for the sample, and a server spends about 20 microseconds to unpack a record of 15 KB
-     * for a projection or a score. Turn it on for large records that are read whole. See journal/compression.md.
+     * <p>{@link #compress(Compression, Supplier)} does that only where it pays.
      */
     public CompletableFuture<Void> compress(Sample sample) {
         if (target.patch()) {
@@ -242,6 +240,15 @@ public final class PushJob {
                         false,
                         target.erased(),
                         target.counted()));
+    }
+
+    /** Compresses the push if the rule says so, and takes the sample only if it needs one. Call it as {@link #compress(Sample)}. */
+    public CompletableFuture<Void> compress(Compression when, Supplier<Sample> sampling) {
+        if (when == Compression.NEVER || (when == Compression.WHERE_IT_PAYS && target.patch())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Sample sample = sampling.get();
+        return when == Compression.ALWAYS || sample.pays() ? compress(sample) : CompletableFuture.completedFuture(null);
     }
 
     /** Has the push leave out its input's erased keys, and take those erasures over if it comes to be served. Call it before any task. */

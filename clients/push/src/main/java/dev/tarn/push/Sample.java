@@ -20,6 +20,11 @@ public final class Sample implements Serializable {
     /** Further on, a value's own earlier bytes serve it better than a dictionary. */
     private static final int BYTES_OF_A_VALUE = 128 << 10;
 
+    /** A smaller value saves a server less than it costs its reader. */
+    private static final int PAYING_VALUE_BYTES = 4 << 10;
+
+    private static final int TRIED_ONE_IN = 4;
+
     private final ArrayList<byte[]> values = new ArrayList<>();
 
     /** For each value, or null where none was given. */
@@ -53,6 +58,26 @@ public final class Sample implements Serializable {
 
     private boolean isFull() {
         return bytes >= MAX_BYTES || values.size() >= MAX_VALUES;
+    }
+
+    /** See {@link Compression#WHERE_IT_PAYS}. Some of the values stand in for a dictionary, since training takes a second. */
+    synchronized boolean pays() {
+        if (bytes < MAX_BYTES || bytes / values.size() < PAYING_VALUE_BYTES) {
+            return false;
+        }
+        ByteString earlier = ByteString.copyFrom(new byte[1]);
+        int first = 0;
+        while (earlier.size() < MAX_DICTIONARY_BYTES) {
+            earlier = earlier.concat(ByteString.copyFrom(values.get(first++)));
+        }
+        Coding trial = Coding.zstd(earlier);
+        long plain = 0;
+        long coded = 0;
+        for (int i = first; i < values.size(); i += TRIED_ONE_IN) {
+            plain += values.get(i).length;
+            coded += trial.encode(values.get(i)).length;
+        }
+        return 2 * coded <= plain;
     }
 
     synchronized Coding train(PushTarget target) {

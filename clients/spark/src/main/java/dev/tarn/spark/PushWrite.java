@@ -6,6 +6,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.Compression;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushChecks;
 import dev.tarn.push.PushJob;
@@ -111,9 +112,9 @@ record PushWrite(WriteOptions options) implements V1Write {
                 AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             ExportedInputs.check(rows, entries, push, options.toSeal().confirmed());
-            if (options.compress()) {
-                await(push.job.compress(sample(entries)));
-            }
+            Compression when = options.compression();
+            await(push.job.compress(
+                    when, () -> sample(entries, when == Compression.ALWAYS ? Integer.MAX_VALUE : SAMPLING_TASKS)));
             KeyPlacement placement = push.job.target().placement();
             PartitionShuffle shuffle = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions());
             WriteTask task = new WriteTask(
@@ -127,7 +128,8 @@ record PushWrite(WriteOptions options) implements V1Write {
         }
     }
 
-    private static Sample sample(JavaRDD<Row> entries) {
+    /** Runs at most so many of the first tasks, each until it has enough. */
+    private static Sample sample(JavaRDD<Row> entries, int mostTasks) {
         JavaRDD<Sample> samples = entries.mapPartitions(task -> {
             Sample sample = new Sample();
             boolean wantsMore = true;
@@ -139,7 +141,9 @@ record PushWrite(WriteOptions options) implements V1Write {
         });
         Sample all = new Sample();
         boolean wantsMore = true;
-        for (int first = 0; wantsMore && first < samples.getNumPartitions(); first += SAMPLING_TASKS) {
+        for (int first = 0;
+                wantsMore && first < Math.min(mostTasks, samples.getNumPartitions());
+                first += SAMPLING_TASKS) {
             int end = Math.min(first + SAMPLING_TASKS, samples.getNumPartitions());
             for (List<Sample> one :
                     samples.collectPartitions(IntStream.range(first, end).toArray())) {

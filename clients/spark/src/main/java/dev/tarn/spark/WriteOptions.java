@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.Compression;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import java.util.List;
@@ -71,9 +72,8 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return given.get(DELETE_IF);
     }
 
-    /** See {@link PushJob#compress} for what it gains, and why it is off. */
-    boolean compress() {
-        return given.getBoolean(COMPRESS, false);
+    Compression compression() {
+        return Compression.of(given.containsKey(COMPRESS) ? given.getBoolean(COMPRESS, false) : null);
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.tarn.log;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.tarn.log.span.SpanCursor;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -165,7 +166,14 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public synchronized Cursor open(Topic topic, int partition, long from, int lastEpoch) {
+    public Cursor open(Topic topic, int partition, long from, int lastEpoch) {
+        Cursor cursor = openRaw(topic, partition, from, lastEpoch);
+        return topic.kind() == Topic.Kind.STREAM
+                ? new SpanCursor(cursor, start -> openRaw(topic, partition, start, LogRecord.NO_EPOCH))
+                : cursor;
+    }
+
+    private synchronized Cursor openRaw(Topic topic, int partition, long from, int lastEpoch) {
         checkOpen();
         if (partition < 0 || from < 0) {
             throw new TarnException(ErrorCode.INVALID, "There is no offset " + from + " in partition " + partition);

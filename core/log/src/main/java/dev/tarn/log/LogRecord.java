@@ -1,8 +1,10 @@
 package dev.tarn.log;
 
+import dev.tarn.log.span.SpanParts;
 import dev.tarn.protocol.runtime.Recycler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A saved record.
@@ -10,12 +12,19 @@ import java.util.Arrays;
  * @param epoch the term of the broker that appended it, by which a reader notices a truncated log
  * @param appendTimeMs the log's time on that broker. It can go backward when the leader changes
  * @param array begins with the value, which has this length
+ * @param dictionary set if the record is a put that the log has stored against earlier ones
  */
-public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array, int length) {
+public record LogRecord(
+        long offset,
+        int epoch,
+        long appendTimeMs,
+        byte[] array,
+        int length,
+        @Nullable SpanParts dictionary) {
     public static final int NO_EPOCH = -1;
 
     public LogRecord(long offset, int epoch, long appendTimeMs, byte[] value) {
-        this(offset, epoch, appendTimeMs, value, value.length);
+        this(offset, epoch, appendTimeMs, value, value.length, null);
     }
 
     /** With a copy of the value, in an array that may have been {@linkplain #recycle recycled}. */
@@ -23,7 +32,20 @@ public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array,
         int length = value.remaining();
         byte[] array = Recycler.ARRAYS.take(length);
         value.get(value.position(), array, 0, length);
-        return new LogRecord(offset, epoch, appendTimeMs, array, length);
+        return new LogRecord(offset, epoch, appendTimeMs, array, length, null);
+    }
+
+    public LogRecord with(SpanParts parts) {
+        return new LogRecord(offset, epoch, appendTimeMs, array, length, parts);
+    }
+
+    LogRecord at(long position) {
+        return new LogRecord(position, epoch, appendTimeMs, array, length, dictionary);
+    }
+
+    /** A stream's record as its writer made it. Whatever reads a put's value needs this, and {@link #value} has all else for less. */
+    public byte[] asWritten() {
+        return SpanParts.asWritten(value(), dictionary);
     }
 
     /** It may cost a copy for a record of a batch log. */

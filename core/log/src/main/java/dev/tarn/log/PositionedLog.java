@@ -115,12 +115,7 @@ public final class PositionedLog implements Log {
         return dataset.getGenerationsCount() == 0
                 ? records
                 : records.stream()
-                        .map(record -> new LogRecord(
-                                Generations.position(dataset, partition, record.offset()),
-                                record.epoch(),
-                                record.appendTimeMs(),
-                                record.array(),
-                                record.length()))
+                        .map(record -> record.at(Generations.position(dataset, partition, record.offset())))
                         .toList();
     }
 

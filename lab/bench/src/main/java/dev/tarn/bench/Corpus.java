@@ -1,5 +1,6 @@
 package dev.tarn.bench;
 
+import dev.tarn.push.Compression;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
@@ -22,8 +23,12 @@ public final class Corpus {
 
     public Corpus(Workload workload) {
         this.workload = workload;
-        noise = new byte[BODY_STARTS + workload.valueBytes().max()];
-        new SplittableRandom(workload.seed()).nextBytes(noise);
+        if (workload.features()) {
+            noise = FeatureRecords.of(workload.seed());
+        } else {
+            noise = new byte[BODY_STARTS + workload.valueBytes().max()];
+            new SplittableRandom(workload.seed()).nextBytes(noise);
+        }
         head = workload.byPrefix() ? PrefixRows.head(workload.valueBytes().max()) : new byte[0];
     }
 
@@ -82,7 +87,12 @@ public final class Corpus {
         return workload.valueBytes().at((hash >>> 11) * 0x1.0p-53);
     }
 
-    private static int bodyStart(long hash) {
-        return (int) hash & (BODY_STARTS - 1);
+    /** Random values are slices of so few bytes that a dictionary would hold them all. */
+    public Compression compression() {
+        return workload.features() ? Compression.WHERE_IT_PAYS : Compression.NEVER;
+    }
+
+    private int bodyStart(long hash) {
+        return (int) hash & ((workload.features() ? FeatureRecords.BYTES : BODY_STARTS) - 1);
     }
 }

@@ -17,6 +17,7 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.View;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.Compression;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
@@ -128,11 +129,15 @@ public final class TarnTarget implements Target, AutoCloseable {
     }
 
     public PushResult push(int keys, LongFunction<byte[]> values, boolean compress) {
-        return writePush(keys, Corpus::key, values, compress).commit();
+        return push(keys, values, Compression.of(compress));
+    }
+
+    public PushResult push(int keys, LongFunction<byte[]> values, Compression when) {
+        return writePush(keys, Corpus::key, values, when).commit();
     }
 
     public Written writePush(Corpus corpus, long tag) {
-        return writePush(corpus.keys(), corpus::keyOf, number -> corpus.value(number, tag), false);
+        return writePush(corpus.keys(), corpus::keyOf, number -> corpus.value(number, tag), corpus.compression());
     }
 
     /** The push replaces all earlier writes. */
@@ -140,13 +145,13 @@ public final class TarnTarget implements Target, AutoCloseable {
         return await(PushJob.begin(client, name, AsOf.cut(await(Cut.take(client, name, Duration.ZERO))), 0));
     }
 
-    private Written writePush(int keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values, boolean compress) {
+    private Written writePush(int keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values, Compression when) {
         PushJob job = beginPush();
-        if (compress) {
+        await(job.compress(when, () -> {
             Sample sample = new Sample();
             var _ = LongStream.range(0, keys).allMatch(number -> sample.add(values.apply(number)));
-            await(job.compress(sample));
-        }
+            return sample;
+        }));
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
                 .mapToObj(task -> runTask(job, job.target().partitions(), writer -> {

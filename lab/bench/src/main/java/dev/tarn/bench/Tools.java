@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.security.Authority;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Optional;
 
 /** Runs the programs that benchmarks and faults need. */
@@ -32,6 +35,14 @@ public final class Tools {
             return Optional.of(run(command));
         } catch (TarnException e) {
             return Optional.empty();
+        }
+    }
+
+    public static void issueCertificates(ClusterConfig config) throws IOException {
+        try {
+            new Authority(config).init();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Can't make the certificates", e);
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
  *
  * @param partitions 0 leaves the number to the controller
  * @param byPrefix whether a batch-get reads all keys of one prefix, in a dataset that is placed by it
+ * @param features whether the values are {@link FeatureRecords}, which compress, in place of random bytes
  * @param skew the exponent of Zipf's law over the keys, for reads and writes alike; 0 is uniform
  * @param absentShare the share of the keys read that were never written
  * @param sessionReads how many batch-gets share a session; 0 is no session
@@ -38,6 +39,7 @@ public record Workload(
         Spread valueBytes,
         Spread batchKeys,
         boolean byPrefix,
+        boolean features,
         double skew,
         double absentShare,
         int sessionReads,
@@ -56,6 +58,7 @@ public record Workload(
             seed = 1
             partitions = 0
             by_prefix = false
+            features = false
             skew = 0.99
             absent_share = 0.0
             session_reads = 100
@@ -145,6 +148,7 @@ public record Workload(
                 0,
                 Spread.exactly(valueBytes),
                 Spread.exactly(1),
+                false,
                 false,
                 0,
                 0,

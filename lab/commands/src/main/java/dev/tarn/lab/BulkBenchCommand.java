@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,8 @@ final class BulkBenchCommand extends Subcommand {
             names = "--only",
             paramLabel = "PART",
             split = ",",
-            description = "Some of encode, push, stream, refill and rebuild.")
-    private List<Part> parts = List.of(Part.values());
+            description = "Some of encode, push, stream, refill, rebuild and busy. Default: all but busy.")
+    private List<Part> parts = List.copyOf(EnumSet.complementOf(EnumSet.of(Part.BUSY)));
 
     @Option(names = "--link-mbit", paramLabel = "N", description = "What each link carries each way. Default: 10000.")
     private int linkMbit = 10_000;
@@ -73,6 +74,24 @@ final class BulkBenchCommand extends Subcommand {
             description = "The home of the stream beside the push, or '' for none. Default: east, which writes it.")
     private String home = "east";
 
+    @Option(
+            names = "--busy-writes",
+            paramLabel = "N",
+            description = "The busy stream's writes a second. Default: 5000.")
+    private int busyWrites = 5000;
+
+    @Option(names = "--features", description = "Give the busy stream records that compress.")
+    private boolean features;
+
+    @Option(names = "--tls", description = "Secure the cluster.")
+    private boolean tls;
+
+    @Option(
+            names = "--others-dir",
+            paramLabel = "DIR",
+            description = "Where all nodes but the first log node keep their files, such as /dev/shm. Default: --dir.")
+    private @Nullable Path othersDir;
+
     /** The command runs itself again in a network namespace, with this. */
     @Option(names = "--inside", hidden = true)
     private @Nullable Path inside;
@@ -82,7 +101,7 @@ final class BulkBenchCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException, InterruptedException {
-        if (Collections.min(List.of(linkMbit, updates, seconds, Collections.min(partitions))) < 1
+        if (Collections.min(List.of(linkMbit, updates, busyWrites, seconds, Collections.min(partitions))) < 1
                 || Collections.min(List.of(pushMb, rebuildMb, updateBytes)) < 16) {
             throw wrongUsage("Sizes must be at least 16, and the other numbers at least 1");
         }
@@ -102,7 +121,11 @@ final class BulkBenchCommand extends Subcommand {
                         updates,
                         updateBytes,
                         seconds,
-                        home),
+                        home,
+                        busyWrites,
+                        features,
+                        tls,
+                        othersDir),
                 this::note);
         print(
                 Output.of(figures.values()),

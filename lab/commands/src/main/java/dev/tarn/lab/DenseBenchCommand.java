@@ -50,6 +50,12 @@ final class DenseBenchCommand extends Subcommand {
     @Option(names = "--keys", description = "How many keys many_keys streams (default: ${DEFAULT-VALUE}).")
     private int keys = 40_000_000;
 
+    @Option(names = "--values", description = "Random, features, which compress, or plain_features (default: random).")
+    private DenseShape.Values values = DenseShape.Values.RANDOM;
+
+    @Option(names = "--tls", description = "Secure Tarn's cluster.")
+    private boolean tls;
+
     @Option(names = "--dir", description = "A directory on the disk to measure (default: ${DEFAULT-VALUE}).")
     private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -65,9 +71,9 @@ final class DenseBenchCommand extends Subcommand {
         if (cores < 1 || rates.stream().anyMatch(rate -> rate < 1)) {
             throw new TarnException(ErrorCode.INVALID, "--cores and --rates must be positive");
         }
-        DenseShape shape = new DenseShape(gigabytes, valueBytes, cores);
+        DenseShape shape = new DenseShape(gigabytes, valueBytes, cores, true, values);
         List<Integer> pushRates = rates.isEmpty() ? List.of(shape.targetKeysPerSecond()) : rates;
-        DenseBench.Report report = new DenseBench(shape, Set.copyOf(steps), pushRates, keys, dir).run(this::note);
+        DenseBench.Report report = new DenseBench(shape, Set.copyOf(steps), pushRates, keys, tls, dir).run(this::note);
         print(Output.of(report), String.join("\n", report.lines()));
         if (report.steps().stream().anyMatch(step -> step.wrongReads() > 0)) {
             markFailed();

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.log.span.SpanWriter;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
@@ -71,11 +72,17 @@ final class LogCluster {
             }
         };
         records = new MemoryLog(immediate);
+        // A dictionary of one put, in spans of a few.
+        records.formSpans(new SpanWriter.Sizes(256, 256, 4096));
         memory = records.connect();
     }
 
     LogLink connect(SimProcess process) {
         return new LogLink(this, scheduler, random, process);
+    }
+
+    long shrunkPuts() {
+        return records.shrunkPuts();
     }
 
     MemoryConnection memory() {

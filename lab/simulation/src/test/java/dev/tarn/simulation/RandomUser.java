@@ -85,13 +85,13 @@ final class RandomUser {
         reads.start();
         workFor(world.random.nextLong(5_000, 25_000));
         if (!world.oneIn(4)) {
-            calm = false;
+            setCalm(false);
             Optional.ofNullable(writes.counts).ifPresent(counts -> counts.mayFail = true);
             long faultsMs = world.random.nextLong(3_000, 10_000);
             RandomSchedule.inBackground(simulation, faultsMs);
             workFor(2 * faultsMs);
             simulation.faults.heal();
-            calm = true;
+            setCalm(true);
         }
         workFor(10_000);
         for (SimClient client : simulation.traffic.clients()) {
@@ -104,8 +104,14 @@ final class RandomUser {
         done.add("rewrite", (int) after.getPushesList().stream()
                 .filter(push -> push.getStoredAs() != 0)
                 .count());
+        done.add("shrunk put", (int) world.log.shrunkPuts());
         done.add("doubling", after.getSpec().getDoublings());
         done.add("trimmed erasure", Long.signum(after.getLedger().getTrimmedThrough()));
+    }
+
+    private void setCalm(boolean isCalm) {
+        calm = isCalm;
+        Optional.ofNullable(writes.feed).ifPresent(feed -> feed.calm = isCalm);
     }
 
     private DatasetSpec someSpec() {

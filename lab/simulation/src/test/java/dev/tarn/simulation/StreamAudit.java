@@ -3,10 +3,12 @@ package dev.tarn.simulation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.stream.StreamChunk;
 import java.util.ArrayList;
@@ -58,6 +60,15 @@ final class StreamAudit {
         }
     }
 
+    /** An erasure has entries for each of its keys. */
+    private static int keysOf(byte[] record) {
+        try {
+            return Math.max(1, StreamRecord.parseFrom(record).getErased().getPrintsCount());
+        } catch (InvalidProtocolBufferException malformed) {
+            return 1;
+        }
+    }
+
     /** A reply may hold what was asked for and one more stored chunk, which is as large and one more write. */
     private void check(FetchStream fetch, ByteString encoded) {
         if (encoded.isEmpty()) {
@@ -75,7 +86,7 @@ final class StreamAudit {
                 + records(fetch.getDatasetId(), fetch.getPartition())
                         .subList((int) chunk.from(), (int) chunk.to())
                         .stream()
-                        .mapToLong(record -> record.length + OVERHEAD_BYTES)
+                        .mapToLong(record -> record.length + (long) OVERHEAD_BYTES * keysOf(record))
                         .sum();
         scheduler.check(
                 encoded.size() <= own,

@@ -28,6 +28,9 @@ final class UserFeed {
     private final List<Write> marked = new ArrayList<>();
 
     private List<Marker> markers;
+    /** Whether no append can time out. */
+    boolean calm = true;
+
     private long epoch;
     private int epochStart;
 
@@ -62,7 +65,9 @@ final class UserFeed {
     void send(int index) {
         if (world.oneIn(8)) {
             Marker frozen = marker(source(index));
-            var _ = frozen.mark(change(index), index);
+            // Under faults a copy may land once its turn has come, and would rightly count. So it follows one that is
+            // never sent.
+            var _ = frozen.mark(change(index), calm ? index : index + 500L);
             save(frozen.mark(change(index), index + 1_000L).write());
         }
         marked.add(markers.get(source(index)).mark(change(index), index).write());

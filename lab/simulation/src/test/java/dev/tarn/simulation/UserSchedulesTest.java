@@ -18,7 +18,7 @@ class UserSchedulesTest {
                 simulation -> new RandomUser(simulation, done, true).run());
         System.out.println(count + " schedules passed, with " + done);
         if (count >= 10) {
-            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "trimmed erasure");
+            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "trimmed erasure", "shrunk put");
         }
     }
 
@@ -111,7 +111,8 @@ class UserSchedulesTest {
                         .run());
         System.out.println(count + " schedules passed, with " + done);
         if (count >= 10) {
-            assertThat(done).contains("answer", "patch", "rollback", "REWRITE", "doubling", "restore of deltas");
+            assertThat(done)
+                    .contains("answer", "patch", "rollback", "REWRITE", "doubling", "restore of deltas", "shrunk put");
         }
     }
 }

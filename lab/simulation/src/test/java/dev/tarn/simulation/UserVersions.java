@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
@@ -20,8 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Takes cuts of the {@link RandomUser}'s dataset, runs overlapping pushes, and holds, tries, activates, aborts and rolls them back. It
@@ -189,6 +192,20 @@ final class UserVersions {
         }
     }
 
+    /** A fresh cut has no pin, so a checkpoint may pass it while faults hold the command up. */
+    private boolean checkpointMayPass(CompletableFuture<?> begun) {
+        Set<Long> earlier = checkpoints();
+        world.scheduler.await(RandomUser.PATIENCE_MS, "The user's begin", begun.handle((_, _) -> true));
+        return !earlier.containsAll(checkpoints());
+    }
+
+    private Set<Long> checkpoints() {
+        return States.requireDataset(world.truth.state(), RandomUser.DATASET, 0).getPushesList().stream()
+                .filter(dev.tarn.proto.Push::hasCheckpointOf)
+                .map(dev.tarn.proto.Push::getId)
+                .collect(Collectors.toSet());
+    }
+
     private void begin(Moment moment) {
         boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
         String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
@@ -205,7 +222,7 @@ final class UserVersions {
         PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
         var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
         // A dataset with erasures pins a cut for half of its --purge-within.
-        boolean pinned = !cuts.contains(moment) || purgeMs == 0;
+        boolean pinned = cuts.contains(moment) ? purgeMs == 0 : !checkpointMayPass(begun);
         commands.attempt(patch ? "patch" : "begin", begun, pinned && isNewest(data) && (!patch || canary == null))
                 .ifPresent(push -> write(new Job(push, data)));
     }

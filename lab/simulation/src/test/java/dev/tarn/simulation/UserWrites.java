@@ -9,8 +9,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Streams to a simulated user's dataset. Each write is sent until it is saved, so their order needs no look at the log. */
 final class UserWrites {
@@ -141,13 +143,20 @@ final class UserWrites {
         int key = world.random.nextInt(world.random.nextInt(Oracle.KEYS) + 1);
         long stamp = oracle.writes().size() + 1L;
         return switch (world.random.nextInt(mayMerge ? 8 : 6)) {
-            case 0, 1 -> new Write(key, Change.PUT, Map.of("order", someOrder(), "required", stamp));
+            case 0, 1 ->
+                new Write(key, Change.PUT, Map.of("order", someOrder(), "required", stamp, "list", list(stamp)));
             case 2, 3 -> new Write(key, Change.DELETE, Map.of("order", someOrder()));
             case 4 -> new Write(key, Change.SET, Map.of("order", someOrder(), "required", stamp));
             case 5 -> new Write(key, Change.SET, Map.of("order", someOrder(), "sum", stamp));
             case 6 -> new Write(key, Change.ADD, Map.of("sum", stamp));
             default -> new Write(key, Change.APPEND, Map.of("list", List.of(stamp)));
         };
+    }
+
+    /** Three in four are so long that a writer packs their row, and so alike that the log then stores it against an earlier one. */
+    static List<Long> list(long stamp) {
+        LongStream items = new SplittableRandom(0).longs(stamp % 4 == 0 ? 0 : 400, 0, 8);
+        return LongStream.concat(LongStream.of(stamp), items).boxed().toList();
     }
 
     private void save(int index) {

@@ -199,7 +199,7 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     LogRemains remains() {
-        return new LogRemains(node, scrubber::erasedTo, purgeGoals);
+        return new LogRemains(node, kafka::log, scrubber::erasedTo, purgeGoals);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.SpanBatches;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -27,7 +29,11 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  *
  * @param erasedTo how far the trimmed records in each copy's first segment have been overwritten
  */
-record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, PurgeGoals goals) {
+record LogRemains(
+        NodeParts node,
+        Function<TopicPartition, Optional<UnifiedLog>> logs,
+        ToLongFunction<TopicPartition> erasedTo,
+        PurgeGoals goals) {
     private static final Pattern ID = Pattern.compile("\\b[0-9a-f]{16}\\b");
 
     private static final Pattern LEDGER = Pattern.compile("ledger-[0-9a-f]{16}");
@@ -71,14 +77,18 @@ record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, Purge
         }
         return folders.stream()
                         .anyMatch(folder -> folder.topic.kind() == Topic.Kind.STREAM
-                                && hasRecordsBelow(
-                                        folder,
-                                        Generations.offset(
-                                                dataset.get(),
-                                                folder.copy.partition(),
-                                                goal.trim().get(folder.copy.partition()))))
+                                && hasRecordsBelow(folder, mustGoBelow(folder.copy, dataset.get(), goal, call)))
                 ? Optional.of("it has yet to delete trimmed writes")
                 : Optional.empty();
+    }
+
+    /** A span that reaches across the trim mark stays. An erasure ends a span, so only a later write of its keys can lie in that. */
+    private long mustGoBelow(TopicPartition copy, Dataset dataset, PurgeGoals.Goal goal, FindRemains call) {
+        int partition = copy.partition();
+        long trim = Generations.offset(dataset, partition, goal.trim().get(partition));
+        return Math.max(
+                logs.apply(copy).map(log -> SpanBatches.startFor(log, trim)).orElse(trim),
+                Generations.offset(dataset, partition, call.getWrittenBelowOrDefault(partition, 0)));
     }
 
     private Optional<Folder> folder(String name) {

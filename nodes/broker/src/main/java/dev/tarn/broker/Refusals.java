@@ -5,8 +5,10 @@ import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.BrokerRules;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.NoteWaiter;
+import dev.tarn.broker.kafka.SpanBatches;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.control.FormatGate;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -109,6 +111,11 @@ final class Refusals implements BrokerRules {
     }
 
     @Override
+    public boolean allowsSpans() {
+        return FormatGate.allowsSpans(node.state().get());
+    }
+
+    @Override
     public boolean isNoted(NoteWaiter waiter, Predicate<MetadataImage> isNewEnough) {
         return node.notes().cover(waiter, isNewEnough);
     }
@@ -118,6 +125,9 @@ final class Refusals implements BrokerRules {
         TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
                 .or(() -> OldWriters.objection(node.state(), partition, records))
+                .or(() -> Optional.of("Only a log node may tag a record")
+                        .filter(_ -> KafkaLayout.isStream(partition.topic())
+                                && LostOffsets.any(records, SpanBatches::isTagged)))
                 .or(() -> node.fence().objection(LossFence.End.of(log), records))
                 .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))

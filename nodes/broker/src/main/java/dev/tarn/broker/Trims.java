@@ -38,10 +38,11 @@ record Trims(NodeParts node, Optional<Supplier<ClusterState>> state) {
             case STREAM ->
                 States.dataset(state.get().get(), topic.get().datasetId())
                         .filter(dataset -> partition.partition() < dataset.getTrimCount())
-                        .map(dataset -> Math.min(
-                                asked,
-                                Generations.offset(
-                                        dataset, partition.partition(), dataset.getTrim(partition.partition()))))
+                        // All or nothing, since the mark itself may lie inside a span.
+                        .filter(dataset -> asked
+                                <= Generations.offset(
+                                        dataset, partition.partition(), dataset.getTrim(partition.partition())))
+                        .map(_ -> asked)
                         .orElse(0L);
             case BATCH, LEDGER -> 0;
         };

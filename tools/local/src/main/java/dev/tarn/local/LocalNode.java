@@ -192,7 +192,9 @@ public final class LocalNode {
     }
 
     private Optional<String> fetch(String path) {
-        URI uri = URI.create(scheme() + config.listen() + ":" + config.metricsPort() + path);
+        // A certificate names the host.
+        URI uri = URI.create(
+                scheme() + (security == null ? config.listen() : config.host()) + ":" + config.metricsPort() + path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             if (security != null && connection instanceof HttpsURLConnection https) {

@@ -84,7 +84,7 @@ public final class StreamScan {
 
     private static StreamRecord parse(LogRecord logged) {
         try {
-            return StreamRecord.parseFrom(logged.value());
+            return StreamRecord.parseFrom(logged.asWritten());
         } catch (InvalidProtocolBufferException malformed) {
             // The servers skip it too.
             return StreamRecords.HEARTBEAT;

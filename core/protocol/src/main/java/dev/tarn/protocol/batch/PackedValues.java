@@ -1,6 +1,9 @@
 package dev.tarn.protocol.batch;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +12,8 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The <em>stream form</em> of a value, which it keeps from its writer through the log, the feed and the stores to its
@@ -27,7 +32,7 @@ public final class PackedValues {
     private static final int LEVEL = 1;
 
     /** Every leader unpacks each value to check it, so a few bytes may not stand for many. Padding sees to that. */
-    private static final int LARGEST_RATIO = 32;
+    public static final int LARGEST_RATIO = 32;
 
     private static final int SKIPPABLE_FRAME = 0x184D2A50;
     private static final int SKIPPABLE_HEADER_BYTES = 8;
@@ -72,6 +77,10 @@ public final class PackedValues {
 
     /** The value that has this stream form. Throws CORRUPT if none has. */
     public static byte[] unpack(byte[] stored) {
+        return unpack(stored, null);
+    }
+
+    static byte[] unpack(byte[] stored, byte @Nullable [] dictionary) {
         if (!isPacked(stored, 0, stored.length)) {
             return stored;
         }
@@ -79,10 +88,11 @@ public final class PackedValues {
         System.arraycopy(stored, HEAD_AT, value, 0, HEAD_BYTES);
         int rest = value.length - HEAD_BYTES;
         try {
-            int unpacked = ZstdContexts.unpacking(
-                    null,
-                    context -> context.decompressByteArray(
-                            value, HEAD_BYTES, rest, stored, FRAME_AT, stored.length - FRAME_AT));
+            Function<ZstdDecompressCtx, Integer> unpack = context ->
+                    context.decompressByteArray(value, HEAD_BYTES, rest, stored, FRAME_AT, stored.length - FRAME_AT);
+            int unpacked = dictionary == null
+                    ? ZstdContexts.unpacking(null, unpack)
+                    : ZstdContexts.unpackingOnce(dictionary, unpack);
             if (unpacked != rest) {
                 throw malformed();
             }
@@ -105,18 +115,23 @@ public final class PackedValues {
         return HEAD_BYTES + (int) rest;
     }
 
-    private static byte[] pack(byte[] value) {
+    static byte[] pack(byte[] value) {
+        return pack(value, LEVEL, null, 0);
+    }
+
+    static byte[] pack(byte[] value, int level, @Nullable ZstdDictCompress dictionary, int leastBytes) {
         int rest = value.length - HEAD_BYTES;
-        byte[] packed = new byte[FRAME_AT + (int) Zstd.compressBound(rest) + SKIPPABLE_HEADER_BYTES];
+        byte[] packed =
+                new byte[Math.max(leastBytes, FRAME_AT + (int) Zstd.compressBound(rest)) + SKIPPABLE_HEADER_BYTES];
         LittleEndian.putLong(packed, 0, MARK);
         System.arraycopy(value, 0, packed, HEAD_AT, HEAD_BYTES);
+        Function<ZstdCompressCtx, Integer> pack = context ->
+                context.compressByteArray(packed, FRAME_AT, packed.length - FRAME_AT, value, HEAD_BYTES, rest);
         int size = FRAME_AT
-                + ZstdContexts.packing(
-                        LEVEL,
-                        null,
-                        context -> context.compressByteArray(
-                                packed, FRAME_AT, packed.length - FRAME_AT, value, HEAD_BYTES, rest));
-        int padding = value.length / LARGEST_RATIO + 1 - size;
+                + (dictionary == null
+                        ? ZstdContexts.packing(level, null, pack)
+                        : ZstdContexts.packingOnce(level, dictionary, pack));
+        int padding = Math.max(leastBytes, value.length / LARGEST_RATIO + 1) - size;
         if (padding > 0) {
             LittleEndian.putInt(packed, size, SKIPPABLE_FRAME);
             LittleEndian.putInt(packed, size + Integer.BYTES, padding);

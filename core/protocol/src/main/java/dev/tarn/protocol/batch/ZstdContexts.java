@@ -53,6 +53,16 @@ final class ZstdContexts {
         });
     }
 
+    /** Leaves no context with the dictionary, since one that is in use can't be closed. */
+    static <R> R packingOnce(int level, ZstdDictCompress dictionary, Function<ZstdCompressCtx, R> action) {
+        return packing(level, null, context -> {
+            R result = action.apply(context.loadDict(dictionary));
+            context.reset();
+            context.setLevel(level);
+            return result;
+        });
+    }
+
     /** The action may make one-step calls only, and must change no setting. */
     static <R> R unpacking(@Nullable ZstdDictDecompress dictionary, Function<ZstdDecompressCtx, R> action) {
         return UNPACKERS.lend(unpacker -> {
@@ -64,6 +74,15 @@ final class ZstdContexts {
                 unpacker.dictionary = dictionary;
             }
             return action.apply(unpacker.context);
+        });
+    }
+
+    /** Copies the dictionary for this one action, which leaves no native memory for anyone to free. */
+    static <R> R unpackingOnce(byte[] dictionary, Function<ZstdDecompressCtx, R> action) {
+        return unpacking(null, context -> {
+            R result = action.apply(context.loadDict(dictionary));
+            context.reset();
+            return result;
         });
     }
 }

@@ -47,6 +47,11 @@ public final class FormatGate {
         }
     }
 
+    /** Whether log nodes may store puts against earlier ones. The last release would skip those, or trim what they need. */
+    public static boolean allowsSpans(ClusterState state) {
+        return States.inFormat(state, ControlFold.FORMAT);
+    }
+
     public static boolean refusesOldLoads(ClusterState state) {
         return States.inFormat(state, ControlFold.FORMAT);
     }

@@ -10,10 +10,19 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class PackedValuesTest {
+    @Test
+    void aDictionaryOfPutsCanBeClosedOnceItHasBeenUsed() {
+        byte[] packed = PackedValues.tryPack(new byte[5000]).orElseThrow();
+        try (PutDictionary dictionary = new PutDictionary(List.of(packed))) {
+            assertThat(dictionary.restore(dictionary.shrink(packed))).isEqualTo(packed);
+        }
+    }
+
     private static final byte[] PACKED = PackedValues.tryPack(new byte[1000]).orElseThrow();
 
     @Test

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the paths that move data in bulk, with the regions far apart. */
 public final class BulkBench {
     private static final int LARGE_VALUE_BYTES = 15_000;
 
     public enum Part {
+        BUSY,
         ENCODE,
         PUSH,
         REBUILD,
@@ -28,6 +30,8 @@ public final class BulkBench {
      * @param partitions there is a push for each number
      * @param shuffled whether each task of a push writes only some partitions
      * @param home of the dataset that is written beside the push, or empty
+     * @param features whether the busy stream's values compress
+     * @param othersDir where all nodes but the first log node keep their files, if not beside its own
      */
     public record Settings(
             Set<Part> parts,
@@ -39,7 +43,11 @@ public final class BulkBench {
             int updatesPerSecond,
             int updateBytes,
             int streamSeconds,
-            String home) {}
+            String home,
+            int busyWrites,
+            boolean features,
+            boolean tls,
+            @Nullable Path othersDir) {}
 
     private BulkBench() {}
 
@@ -53,7 +61,10 @@ public final class BulkBench {
         if (settings.parts().equals(Set.of(Part.ENCODE))) {
             return figures;
         }
-        try (FarCluster cluster = new FarCluster(dir, settings.linkMbit())) {
+        try (FarCluster cluster = new FarCluster(dir, settings)) {
+            if (settings.parts().contains(Part.BUSY)) {
+                BusyLog.measure(cluster, settings, figures, progress);
+            }
             if (settings.parts().contains(Part.PUSH)) {
                 LogPush.measure(cluster, settings, figures);
             }

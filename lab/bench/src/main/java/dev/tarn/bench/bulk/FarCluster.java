@@ -1,6 +1,11 @@
 package dev.tarn.bench.bulk;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.Tools;
 import dev.tarn.bench.peers.Cores;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
@@ -10,6 +15,8 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,11 +37,20 @@ final class FarCluster implements AutoCloseable {
     private final Process links;
     private final LocalCluster cluster;
 
-    FarCluster(Path dir, int linkMbit) throws IOException {
-        links = Links.connect(dir, linkMbit);
-        cluster = LocalCluster.create(dir, new Layout(SERVERS_AT_HOME, Layout.DEFAULT_PORT), FarCluster::spread);
+    FarCluster(Path dir, BulkBench.Settings settings) throws IOException {
+        links = Links.connect(dir, settings.linkMbit());
+        cluster = LocalCluster.create(
+                dir,
+                new Layout(SERVERS_AT_HOME, Layout.DEFAULT_PORT),
+                full -> settings.tls() ? spread(full).securedBy(dir.resolve("security")) : spread(full));
         cluster.tieToThisProcess();
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::destroy));
+        if (settings.tls()) {
+            Tools.issueCertificates(cluster.config());
+        }
+        if (settings.othersDir() != null) {
+            keepOthersIn(Files.createTempDirectory(settings.othersDir(), "tarn-bench"));
+        }
         List<Integer> cores = Cores.allowed();
         List<LocalNode> logs = nodes(Role.LOG);
         boolean pinned = cores.size() >= CORES_TO_PIN;
@@ -46,13 +62,32 @@ final class FarCluster implements AutoCloseable {
             flags.add("-XX:ActiveProcessorCount=" + NODE_CORES);
             int first = shared.size() + logs.indexOf(node) * NODE_CORES;
             List<Integer> own = pinned && logs.contains(node) ? cores.subList(first, first + NODE_CORES) : shared;
-            node.setOptions(new NodeOptions(flags, List.of()).pinnedTo(Cores.list(own)));
+            node.setOptions(new NodeOptions(flags, pinned ? List.of("env", "-u", "TARN_CROWDED") : List.of())
+                    .pinnedTo(Cores.list(own)));
         }
         if (pinned) {
             Cores.pin(links.toHandle(), List.of(cores.getLast()));
             Cores.pin(ProcessHandle.current(), shared);
         }
         cluster.up();
+    }
+
+    /** The first log node then has its disk to itself. */
+    private void keepOthersIn(Path elsewhere) throws IOException {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            cluster.kill(cluster.nodes());
+            try {
+                MoreFiles.deleteRecursively(elsewhere, RecursiveDeleteOption.ALLOW_INSECURE);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+        for (LocalNode other :
+                cluster.nodes(node -> node.role() != Role.LOG || !node.region().equals(HOME))) {
+            Path dir = cluster.file().resolveSibling(other.config().dir());
+            Files.createDirectories(requireNonNull(dir.getParent()));
+            Files.createSymbolicLink(dir, Files.createDirectory(elsewhere.resolve(other.name())));
+        }
     }
 
     private static ClusterConfig spread(ClusterConfig config) {

@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One server with eight times more data than it caches, and then other stores in its place. Linux only. */
-public record DenseBench(DenseShape shape, Set<Part> parts, List<Integer> pushRates, int manyKeys, Path dir) {
+public record DenseBench(
+        DenseShape shape, Set<Part> parts, List<Integer> pushRates, int manyKeys, boolean tls, Path dir) {
     /** The steps, in their order. */
     public enum Part {
         UPDATES,

@@ -3,8 +3,10 @@ package dev.tarn.bench.peers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.bench.Tools;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -37,20 +39,18 @@ final class DenseCluster implements AutoCloseable {
     private final Path inMemory;
     private final LocalCluster cluster;
 
-    DenseCluster(Path parent, Cores cores, long memoryBytes) throws IOException {
+    DenseCluster(Path parent, Cores cores, long memoryBytes, boolean tls) throws IOException {
         this.memoryBytes = memoryBytes;
         onDisk = Files.createTempDirectory(parent, "tarn-dense-");
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
                 onDisk,
                 Layout.onFreePorts(3),
-                full -> new ClusterConfig(
-                        full.id(),
-                        full.nodes().stream()
-                                .filter(node -> NODES.contains(node.name())
-                                        || node.name().equals(PEER))
-                                .toList()));
+                full -> only(tls ? full.securedBy(onDisk.resolve("security")) : full, Sets.union(NODES, Set.of(PEER))));
         cluster.tieToThisProcess();
+        if (tls) {
+            Tools.issueCertificates(cluster.config());
+        }
         // A run that is interrupted would leave gigabytes in memory.
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
@@ -63,6 +63,13 @@ final class DenseCluster implements AutoCloseable {
         List<String> alone = List.of(
                 "env", "-u", "TARN_NODES_HERE", "-u", "TARN_CROWDED", "TARN_SERVER_MEMORY_BYTES=" + memoryBytes);
         server().setOptions(new NodeOptions(List.of(), alone).pinnedTo(Cores.list(cores.servers())));
+    }
+
+    private static ClusterConfig only(ClusterConfig all, Set<String> names) {
+        return new ClusterConfig(
+                all.id(),
+                all.nodes().stream().filter(node -> names.contains(node.name())).toList(),
+                all.security());
     }
 
     /** Apart from the other nodes', since a server that starts or copies would make the reads late. */
@@ -82,13 +89,7 @@ final class DenseCluster implements AutoCloseable {
         ClusterConfig all = cluster.config();
         String whole = Files.readString(cluster.file());
         Files.delete(cluster.file());
-        ClusterFile.write(
-                cluster.file(),
-                new ClusterConfig(
-                        all.id(),
-                        all.nodes().stream()
-                                .filter(node -> NODES.contains(node.name()))
-                                .toList()));
+        ClusterFile.write(cluster.file(), only(all, NODES));
         awaitReady(cluster.nodes(node -> NODES.contains(node.name())));
         Files.writeString(cluster.file(), whole);
         return all;

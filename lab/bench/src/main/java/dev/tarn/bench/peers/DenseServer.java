@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 final class DenseServer {
     private static final String DATASET = "dense";
     private static final int PARTITIONS = 12;
+    private static final int MANY_PARTITIONS = 150;
     private static final int SWAP_SECONDS = 10;
     private static final int RETIRE_SECONDS = 15;
     private static final int REBUILD_SECONDS = 120;
@@ -70,7 +71,9 @@ final class DenseServer {
 
     static List<DenseStep> run(DenseBench plan, Cores cores, Consumer<String> progress) throws IOException {
         TarnTarget.holdValues(false);
-        try (DenseCluster cluster = new DenseCluster(plan.dir(), cores, memoryBytes(plan))) {
+        System.setProperty(
+                "tarn.client.compressWrites", "" + (plan.shape().values() != DenseShape.Values.PLAIN_FEATURES));
+        try (DenseCluster cluster = new DenseCluster(plan.dir(), cores, memoryBytes(plan), plan.tls())) {
             ClusterConfig config = cluster.start();
             try (TarnClient client = TarnClient.connect(config, DenseCluster.REGION);
                     TarnTarget target = new TarnTarget(
@@ -93,7 +96,9 @@ final class DenseServer {
     private List<DenseStep> run(DenseBench plan) throws IOException {
         progress.accept("Pushing " + shape.keys() + " keys");
         target.create(PARTITIONS);
-        target.push(corpus, version);
+        long bytes = target.push(shape.keys(), number -> corpus.value(number, 1), shape.compression())
+                .bytes();
+        progress.accept("The push has " + bytes / 1_000_000 + " MB");
         progress.accept(DiskCeiling.measure(cluster.dirOf(server)).line());
         // Each of an eighth of the keys twice, so that compaction runs from the start.
         stream(DATASET, shape.keys() / 4, i -> Write.put(Corpus.key(i / 2), corpus.value(i / 2, -1)));
@@ -170,7 +175,7 @@ final class DenseServer {
                     pace.acquire();
                     return corpus.value(number, tag);
                 },
-                false);
+                shape.compression());
         String served = "Served after " + watch.elapsed().toSeconds() + " s; ";
         return served + retire();
     }
@@ -286,7 +291,7 @@ final class DenseServer {
                 .createDataset(
                         DatasetSpec.newBuilder()
                                 .setName("many")
-                                .setPartitions(PARTITIONS)
+                                .setPartitions(MANY_PARTITIONS)
                                 .build(),
                         null));
         double before = Meters.sum(server, "tarn_server_index_bytes");

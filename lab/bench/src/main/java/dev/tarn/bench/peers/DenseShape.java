@@ -3,22 +3,35 @@ package dev.tarn.bench.peers;
 import dev.tarn.bench.Workload;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.Compression;
 import java.io.IOException;
 import java.util.List;
 
 /** What a dense server holds and is asked. Its rates grow with its cores, and are the target's on four. */
-public record DenseShape(double gigabytes, int valueBytes, int cores, boolean updated) {
+public record DenseShape(double gigabytes, int valueBytes, int cores, boolean updated, Values values) {
+    public enum Values {
+        RANDOM,
+        /** Records that compress, with the defaults. */
+        FEATURES,
+        /** The same records, which nothing is allowed to compress. */
+        PLAIN_FEATURES
+    }
+
     static final double KEYS_PER_READ = 10.5;
     static final int CLIENTS = 4;
 
     private static final int DATA_OVER_CACHE = 8;
 
     public DenseShape(double gigabytes, int valueBytes, int cores) {
-        this(gigabytes, valueBytes, cores, true);
+        this(gigabytes, valueBytes, cores, true, Values.RANDOM);
     }
 
     DenseShape withoutUpdates() {
-        return new DenseShape(gigabytes, valueBytes, cores, false);
+        return new DenseShape(gigabytes, valueBytes, cores, false, values);
+    }
+
+    Compression compression() {
+        return values == Values.FEATURES ? Compression.WHERE_IT_PAYS : Compression.NEVER;
     }
 
     int keys() {
@@ -65,6 +78,7 @@ public record DenseShape(double gigabytes, int valueBytes, int cores, boolean up
                 "value_bytes = {min = " + Math.max(16, valueBytes / 3) + ", mean = " + valueBytes + ", max = "
                         + valueBytes * 5 / 3 + "}",
                 "writes_per_second = " + (updated ? 750 * cores : 0),
+                "features = " + (values != Values.RANDOM),
                 "keys = " + keys(),
                 "reads_per_second = " + keysPerSecond / KEYS_PER_READ,
                 "seconds = " + seconds);

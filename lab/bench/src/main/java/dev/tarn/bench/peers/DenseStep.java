@@ -117,10 +117,11 @@ public record DenseStep(
     String line() {
         return String.format(
                 Locale.ROOT,
-                "%s %,d keys/s, %,d ns a key; p50 %.2f, p99 %s ms, stolen %s s, sent %.1f late, lag %d, save p99 %.0f; %d failed, %d wrong%s. %s",
+                "%s %,d keys/s, %,d ns a key and %,d in the clients; p50 %.2f, p99 %s ms, stolen %s s, sent %.1f late, lag %d, save p99 %.0f; %d failed, %d wrong%s. %s",
                 name,
                 keysPerSecond(),
                 mean(WindowReport::serverNanosPerKey),
+                mean(WindowReport::clientNanosPerKey),
                 windows.stream().mapToDouble(WindowReport::p50Ms).max().orElse(0),
                 series(windows.stream().map(WindowReport::p99Ms).toList()),
                 series(stolenSeconds),

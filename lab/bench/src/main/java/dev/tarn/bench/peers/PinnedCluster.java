@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.Tools;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
@@ -13,11 +14,9 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.security.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -47,21 +46,13 @@ final class PinnedCluster implements AutoCloseable {
                 full -> secure ? withoutSpares(full).securedBy(dir.resolve("security")) : withoutSpares(full));
         cluster.tieToThisProcess();
         if (secure) {
-            issueCertificates();
+            Tools.issueCertificates(cluster.config());
         }
         measured = cluster.nodes(PinnedCluster::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
         int servers = measured.size();
         for (int i = 0; i < servers; i++) {
             measured.get(i).setOptions(FULL_SPEED.pinnedTo(Cores.list(cores.ofServer(i, servers))));
-        }
-    }
-
-    private void issueCertificates() throws IOException {
-        try {
-            new Authority(cluster.config()).init();
-        } catch (GeneralSecurityException e) {
-            throw new IOException("Can't make the certificates", e);
         }
     }
 

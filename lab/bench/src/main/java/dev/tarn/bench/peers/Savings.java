@@ -14,6 +14,7 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.push.Compression;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,6 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
 /** What compression and the client's cache save one server on one core, at one rate with and without. Linux only. */
@@ -103,18 +103,28 @@ public final class Savings {
     }
 
     private void compression() {
-        Workload quiet = workload(50_000, 15 * 1024, 10, 60_000, 0);
-        Workload updated = workload(50_000, 15 * 1024, 10, 60_000, WRITES_PER_SECOND);
-        try (TarnTarget first = connect("plain");
-                TarnTarget second = connect("zstd")) {
-            Target plain = timed("Pushed plain", () -> new FeatureTarget(first, quiet, false));
-            Target zstd = timed("Pushed with zstd", () -> new FeatureTarget(second, quiet, true));
-            warmUp(quiet, plain, zstd);
-            measure("10x15KB, plain", quiet, plain);
-            measure("10x15KB, zstd", quiet, zstd);
-            measure("10x15KB with updates, plain", updated, plain);
-            measure("10x15KB with updates, zstd", updated, zstd);
+        for (int kb : List.of(15, 4, 1)) {
+            Workload quiet = workload(300_000 / kb, kb * 1024, 10, 20_000, 0, "features = true");
+            try (TarnTarget plain = connect("plain" + kb);
+                    TarnTarget zstd = connect("zstd" + kb)) {
+                fill(plain, quiet, Compression.NEVER);
+                fill(zstd, quiet, Compression.ALWAYS);
+                warmUp(quiet, plain, zstd);
+                measure("10x" + kb + "KB, plain", quiet, plain);
+                measure("10x" + kb + "KB, zstd", quiet, zstd);
+                plain.delete();
+                zstd.delete();
+            }
         }
+    }
+
+    private void fill(TarnTarget target, Workload workload, Compression when) {
+        Corpus corpus = new Corpus(workload);
+        Stopwatch watch = Stopwatch.createStarted();
+        target.create(0);
+        long bytes = target.push(corpus.keys(), number -> corpus.value(number, 1), when)
+                .bytes();
+        progress.accept("Pushed " + bytes / 1_000_000 + " MB in " + watch);
     }
 
     private void cache() {
@@ -182,13 +192,6 @@ public final class Savings {
         return new TarnTarget(config, PinnedCluster.REGION, dataset, CLIENTS, List.of(server));
     }
 
-    private Target timed(String done, Supplier<Target> fill) {
-        Stopwatch watch = Stopwatch.createStarted();
-        Target target = fill.get();
-        progress.accept(done + " in " + watch);
-        return target;
-    }
-
     private void warmUp(Workload workload, Target... targets) {
         cluster.readyForReads();
         progress.accept("Warming up");
@@ -219,8 +222,10 @@ public final class Savings {
         return new Load(workload, target, PATIENCE).run(List.of(), _ -> {}).getFirst();
     }
 
-    private Workload workload(int keys, int valueBytes, int batchKeys, int keysPerSecond, int writesPerSecond) {
-        return Workload.of("""
+    private Workload workload(
+            int keys, int valueBytes, int batchKeys, int keysPerSecond, int writesPerSecond, String... more) {
+        return Workload.of(
+                """
                 seed = %d
                 keys = %d
                 value_bytes = %d
@@ -229,6 +234,13 @@ public final class Savings {
                 writes_per_second = %d
                 warmup_seconds = 5
                 seconds = %d""".formatted(
-                seed, keys, valueBytes, batchKeys, keysPerSecond / batchKeys, writesPerSecond, Load.WINDOW_SECONDS));
+                                seed,
+                                keys,
+                                valueBytes,
+                                batchKeys,
+                                keysPerSecond / batchKeys,
+                                writesPerSecond,
+                                Load.WINDOW_SECONDS),
+                more);
     }
 }

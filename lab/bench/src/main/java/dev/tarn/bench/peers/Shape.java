@@ -161,6 +161,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 Spread.exactly(valueBytes),
                 Spread.exactly(batchKeys),
                 false,
+                false,
                 has(Trait.LESS_SKEW) ? 0.8 : 0.99,
                 0,
                 SESSION_READS,

@@ -1,13 +1,17 @@
 package dev.tarn.e2e.push;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.Cut;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.RecordDataset;
+import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
@@ -32,6 +36,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +143,100 @@ class CompressionIT {
         assertThat(cluster.tarn("versions", "streamed").findValues("bytes"))
                 .allMatch(bytes -> bytes.asLong() < plainBytes / 3);
         cluster.tarn("dataset", "delete", "streamed", "--confirm");
+    }
+
+    @Test
+    void aPushIsCompressedByDefaultOnlyWhereThatPays() throws Exception {
+        cluster.tarn("dataset", "create", "chosen", "--key=id", "--partitions=3", "--schema", SCHEMA);
+        List<@Nullable ObjectNode> rows = rows(5);
+        rows.forEach(row -> row.put("text", row.get("text").asText().repeat(15)));
+        long bytes = push("chosen", rows).get("bytes").asLong();
+        assertReads("chosen", rows);
+        assertThat(push("chosen", rows, "--no-compress").get("bytes").asLong()).isGreaterThan(10 * bytes);
+        cluster.tarn("dataset", "delete", "chosen", "--confirm");
+    }
+
+    @Test
+    void aTrimKeepsTheDictionaryOfThePutsAfterItAndNoErasedRow() throws Exception {
+        cluster.tarn(
+                "dataset", "create", "spans", "--key=id", "--partitions=1", "--retire-after=1s", "--schema", SCHEMA);
+        List<@Nullable ObjectNode> rows = rows(6);
+        RecordDataset dataset = client.records("spans");
+        dataset.put(1000, Map.of("text", "erased ".repeat(1000), "n", 0, "vector", List.of(0f, 0f)));
+        cluster.tarn("erase", "spans", "1000", "--only");
+        // The controller on duty appends the erasure once more, and a purge waits for a trim past that.
+        var _ = read("spans", 0, 2, StreamRecord::hasErased);
+        put(dataset, rows);
+        long offset = read("spans", 0, 102, StreamRecord::hasPut).get(101).offset();
+        Cut end = Cut.take(client, "spans", Duration.ZERO).join();
+        Cut between = new Cut(end.datasetId(), end.time(), List.of(offset), 0);
+
+        Path file = Files.write(
+                dir.resolve("first.jsonl"),
+                rows.subList(0, 100).stream().map(String::valueOf).toList());
+        cluster.tarn("push", "spans", file.toString(), "--as-of", between.text(), "--confirm=key-count@0");
+        await("the purge")
+                .atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(client.admin()
+                                .erasures("spans")
+                                .status(1)
+                                .join()
+                                .waitingFor())
+                        .isEmpty());
+
+        List<LogRecord> puts = read("spans", offset, 100, StreamRecord::hasPut);
+        for (LogRecord put : puts) {
+            StreamRecord written = StreamRecord.parseFrom(put.asWritten());
+            assertThat(put.length()).isLessThan(written.getSerializedSize() / 2);
+            assertThat(new String(PackedValues.unpack(written.getPut().toByteArray()), UTF_8))
+                    .contains(rows.get(Integer.parseInt(written.getKey().toStringUtf8()))
+                            .get("text")
+                            .asText());
+        }
+        assertThatThrownBy(() -> read("spans", 0, 1, StreamRecord::hasPut)).hasMessageContaining("trimmed");
+        assertThatThrownBy(client.log()
+                        .append(
+                                Topic.stream(end.datasetId()),
+                                0,
+                                puts.getFirst().value())::join)
+                .hasMessageContaining("Only a log node may tag a record");
+        assertReads("spans", rows);
+        cluster.tarn("dataset", "delete", "spans", "--confirm");
+    }
+
+    /** At least so many records of a kind, from the log's copy in another region. */
+    private List<LogRecord> read(String name, long from, int count, Predicate<StreamRecord> kind) throws Exception {
+        Topic stream = Topic.stream(client.admin().describe(name).join());
+        List<LogRecord> found = new ArrayList<>();
+        try (Log log = new KafkaLog(cluster.config(), "west");
+                Log.Cursor cursor = log.open(stream, 0, from, LogRecord.NO_EPOCH)) {
+            while (found.size() < count) {
+                for (LogRecord record : cursor.next().get(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+                    if (kind.test(StreamRecord.parseFrom(record.value()))) {
+                        found.add(record);
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    private static void put(RecordDataset dataset, List<@Nullable ObjectNode> rows) {
+        dataset.writeAsync(rows.stream()
+                        .map(row -> RecordWrite.put(
+                                row.get("id").asInt(),
+                                Map.of(
+                                        "text",
+                                        row.get("text").asText(),
+                                        "n",
+                                        row.get("n").asInt(),
+                                        "vector",
+                                        List.of(
+                                                row.at("/vector/0").floatValue(),
+                                                row.at("/vector/1").floatValue()))))
+                        .toList())
+                .join()
+                .requireSaved();
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicStatus;
+import dev.tarn.log.span.SpanCursor;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -69,7 +70,10 @@ public final class MemoryConnection implements Log, LogAdmin {
     @Override
     public Cursor open(Topic topic, int partition, long from, int lastEpoch) {
         onOpen.accept(topic);
-        return new MemoryCursor(topic, partition, from, lastEpoch);
+        Cursor cursor = new MemoryCursor(topic, partition, from, lastEpoch);
+        return topic.kind() == Topic.Kind.STREAM
+                ? new SpanCursor(cursor, start -> new MemoryCursor(topic, partition, start, LogRecord.NO_EPOCH))
+                : cursor;
     }
 
     /** Runs within each later {@link #open}, as another thread might. */

@@ -1,9 +1,11 @@
 package dev.tarn.log.memory;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicStatus;
+import dev.tarn.log.span.SpanWriter;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -14,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A whole log cluster in memory. Its state lives on one loop, where all of its futures complete. */
 public final class MemoryLog {
@@ -27,6 +31,7 @@ public final class MemoryLog {
     private volatile List<BrokerDisk> disks = List.of();
 
     private long made;
+    private volatile @Nullable SpanWriter spans;
 
     private record Stored(long identity, List<MemoryPartition> partitions) {}
 
@@ -43,6 +48,24 @@ public final class MemoryLog {
     /** One process's view of the log. Closing it, or giving it a fault, affects no other. */
     public MemoryConnection connect() {
         return new MemoryConnection(this, loop);
+    }
+
+    /** From now on it stores the streams' puts against earlier ones, as a log node does in the newest format. */
+    public void formSpans(SpanWriter.Sizes sizes) {
+        spans = new SpanWriter(sizes, new Ticker() {
+            @Override
+            public long read() {
+                return TimeUnit.MILLISECONDS.toNanos(loop.nowMs());
+            }
+        });
+    }
+
+    /** How many puts it has stored against earlier ones, in the topics that it still has. */
+    public synchronized long shrunkPuts() {
+        return topics.values().stream()
+                .flatMap(stored -> stored.partitions.stream())
+                .mapToLong(partition -> partition.shrunkPuts)
+                .sum();
     }
 
     /** Loses saved records, which a real log must never do, to test that readers notice. */
@@ -129,7 +152,8 @@ public final class MemoryLog {
         if (partition(topic, partition).stalled) {
             throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "The partition has too few copies");
         }
-        long offset = partition(topic, partition).append(value, wallClockMs.getAsLong());
+        long offset = partition(topic, partition)
+                .append(value, wallClockMs.getAsLong(), topic.kind() == Topic.Kind.STREAM ? spans : null);
         wakeReaders();
         return offset;
     }

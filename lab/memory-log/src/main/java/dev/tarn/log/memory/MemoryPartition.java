@@ -1,20 +1,27 @@
 package dev.tarn.log.memory;
 
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.span.SpanStart;
+import dev.tarn.log.span.SpanTag;
+import dev.tarn.log.span.SpanWriter;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The records of one partition, from its start offset on. */
 final class MemoryPartition {
     boolean stalled;
+    long shrunkPuts;
     long deposedEnd = Long.MAX_VALUE;
     private static final int RECORDS_PER_READ = 64;
 
     private final List<LogRecord> records = new ArrayList<>();
     private long start;
     private int epoch;
+    private @Nullable SpanWriter spans;
 
     long start() {
         return start;
@@ -24,8 +31,12 @@ final class MemoryPartition {
         return start + records.size();
     }
 
-    long append(byte[] value, long timeMs) {
-        records.add(new LogRecord(end(), epoch, timeMs, value));
+    long append(byte[] value, long timeMs, @Nullable SpanWriter spans) {
+        this.spans = spans;
+        byte[] tagged = spans == null ? null : spans.next(this, epoch, end(), ByteBuffer.wrap(value));
+        SpanTag tag = tagged == null ? null : SpanTag.of(ByteBuffer.wrap(tagged));
+        shrunkPuts += tag != null && tag.isShrunk() ? 1 : 0;
+        records.add(new LogRecord(end(), epoch, timeMs, tagged == null ? value : tagged));
         return end() - 1;
     }
 
@@ -61,8 +72,17 @@ final class MemoryPartition {
         if (offset > end()) {
             throw new TarnException(ErrorCode.INVALID, "Offset " + offset + " is past the log's end");
         }
-        records.subList(0, index(offset)).clear();
-        start = Math.max(start, offset);
+        SpanStart kept = new SpanStart(offset);
+        if (spans != null) {
+            spans.end(this);
+            for (LogRecord record : records.subList(index(offset), records.size())) {
+                if (!kept.add(record.offset(), ByteBuffer.wrap(record.value()))) {
+                    break;
+                }
+            }
+        }
+        records.subList(0, index(kept.offset())).clear();
+        start = Math.max(start, kept.offset());
     }
 
     void truncate(long end) {

@@ -37,6 +37,9 @@ public interface BrokerRules {
     /** Runs a leader's append, and decides its time. */
     <T> T appendTimed(UnifiedLog log, MemoryRecords records, Function<MemoryRecords, T> append);
 
+    /** Whether a leader may form {@linkplain SpanBatches spans}. */
+    boolean allowsSpans();
+
     /** Whether a partition may save without a region, by a note of metadata that is new enough. If not, it is called back. */
     boolean isNoted(NoteWaiter waiter, Predicate<MetadataImage> isNewEnough);
 

@@ -1,7 +1,6 @@
 package dev.tarn.broker.kafka;
 
 import dev.tarn.log.KafkaLayout;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import kafka.cluster.DelayedOperations;
 import kafka.cluster.Partition;
@@ -23,7 +23,9 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
@@ -31,6 +33,7 @@ import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.KRaftMetadataCache;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.server.LogDeleteRecordsResult;
 import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.partition.AlterPartitionListener;
 import org.apache.kafka.server.partition.AssignmentState;
@@ -70,9 +73,11 @@ final class GuardedPartition extends Partition implements NoteWaiter {
     private final Uuid id;
     private final Time clock;
     private final BrokerRules rules;
+    private final SpanBatches spans;
     private final LogManager logs;
     private final KRaftMetadataCache metadata;
     private final Executor syncThreads;
+    private final Lock leadLock = ((ReadWriteLock) Fields.get(Partition.class, this, "leaderIsrUpdateLock")).readLock();
     /** Only a stream has one. */
     final Optional<WriteOrder> order;
 
@@ -87,6 +92,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
             Time time,
             ReplicaManager manager,
             BrokerRules rules,
+            SpanBatches spans,
             Executor syncThreads) {
 
         super(
@@ -112,6 +118,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         clock = time;
         logs = manager.logManager();
         this.rules = rules;
+        this.spans = spans;
         this.syncThreads = syncThreads;
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
@@ -210,18 +217,15 @@ final class GuardedPartition extends Partition implements NoteWaiter {
     @Override
     public void trySaving() {
         try {
-            Field lock = Partition.class.getDeclaredField("leaderIsrUpdateLock");
             Method advance = Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class);
-            lock.setAccessible(true);
             advance.setAccessible(true);
-            Lock reading = ((ReadWriteLock) lock.get(this)).readLock();
-            reading.lock();
+            leadLock.lock();
             try {
                 if (leaderLogIfLocal().isDefined()) {
                     advance.invoke(this, leaderLogIfLocal().get(), clock.milliseconds());
                 }
             } finally {
-                reading.unlock();
+                leadLock.unlock();
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(
@@ -268,22 +272,55 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         lackOfRegions().ifPresent(lack -> {
             throw lack;
         });
+        UnifiedLog log = ledLog();
         Function<MemoryRecords, LogAppendInfo> append = batch -> {
             order.ifPresent(writes -> writes.willAppend(batch));
-            LogAppendInfo result =
-                    super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+            // A span names offsets, so the log's end may not move in between, as it would if the node followed for a
+            // while.
+            LogAppendInfo result = withLeadUnchanged(() -> super.appendRecordsToLeader(
+                    order.isPresent() ? spans.shrink(ledLog(), getLeaderEpoch(), batch) : batch,
+                    origin,
+                    acks,
+                    local,
+                    verification,
+                    transactionVersion));
             order.ifPresent(writes -> writes.didAppend(batch));
             return result;
         };
-        Option<UnifiedLog> log = leaderLogIfLocal();
-        if (log.isEmpty()) {
-            throw new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition());
-        }
         writeEpoch().join();
-        LogAppendInfo appended = rules.appendTimed(log.get(), records, append);
+        LogAppendInfo appended = rules.appendTimed(log, records, append);
         // It may have lost the lead and regained it meanwhile.
         writeEpoch().join();
         return appended;
+    }
+
+    /** A stream's log never starts inside a span. */
+    @Override
+    public LogDeleteRecordsResult deleteRecordsOnLeader(long offset) {
+        if (order.isEmpty()) {
+            return super.deleteRecordsOnLeader(offset);
+        }
+        UnifiedLog log = ledLog();
+        long saved = log.highWatermark();
+        if (offset > saved) {
+            throw new OffsetOutOfRangeException(topicPartition() + " has saved nothing at " + offset);
+        }
+        return super.deleteRecordsOnLeader(
+                spans.trimTo(log, offset == DeleteRecordsRequest.HIGH_WATERMARK ? saved : offset));
+    }
+
+    private <T> T withLeadUnchanged(Supplier<T> action) {
+        leadLock.lock();
+        try {
+            return action.get();
+        } finally {
+            leadLock.unlock();
+        }
+    }
+
+    private UnifiedLog ledLog() {
+        return OptionConverters.toJava(leaderLogIfLocal())
+                .orElseThrow(() -> new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition()));
     }
 
     /** Kafka credits a follower with all that precedes the batch which it finds. Past damage, that is too much. */

@@ -91,6 +91,7 @@ public final class SyncedReplication extends ReplicaManager {
     private final BrokerRules rules;
     private final Time time;
     private final WaitingFetches fetches;
+    private final SpanBatches spans;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules) {
@@ -119,6 +120,7 @@ public final class SyncedReplication extends ReplicaManager {
         this.broker = broker;
         this.syncer = syncer;
         this.rules = rules;
+        spans = new SpanBatches(rules::allowsSpans);
         time = broker.time();
         fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
     }
@@ -192,7 +194,7 @@ public final class SyncedReplication extends ReplicaManager {
         if (!KafkaLayout.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this, rules, syncer.threads());
+        Partition partition = new GuardedPartition(name, topicId, time, this, rules, spans, syncer.threads());
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }

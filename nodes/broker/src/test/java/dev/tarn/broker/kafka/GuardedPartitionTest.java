@@ -76,7 +76,13 @@ class GuardedPartitionTest {
         Time time = mock(Time.class);
         when(time.milliseconds()).thenAnswer(_ -> nowMs);
         partition = new GuardedPartition(
-                new TopicPartition("tarn-c-batch-1-1", 0), id, time, manager(), rules, Runnable::run);
+                new TopicPartition("tarn-c-batch-1-1", 0),
+                id,
+                time,
+                manager(),
+                rules,
+                new SpanBatches(() -> true),
+                Runnable::run);
         partition.setLog(log, false);
         hear(0, 1, 2, 3);
 

@@ -120,7 +120,7 @@ public final class ScratchReplica implements AutoCloseable {
 
     private boolean isSound(LogRecord logged) {
         try {
-            return screen.check(logged.value(), true).isPresent();
+            return screen.check(logged.asWritten(), true).isPresent();
         } catch (TarnException malformed) {
             return false;
         }

@@ -313,8 +313,10 @@ public final class StreamWriter {
 
     private static Optional<StreamRecord> check(
             LogRecord logged, RecordScreen screen, boolean schemasCurrent, List<String> skipped) {
+        // Outside the try, since a put that lacks its dictionary is a saved write.
+        byte[] written = logged.asWritten();
         try {
-            return screen.check(logged.value(), schemasCurrent);
+            return screen.check(written, schemasCurrent);
         } catch (TarnException unsound) {
             skipped.add("offset " + logged.offset() + ": " + unsound.getMessage());
             return Optional.of(RecordScreen.skipped(logged.value()));

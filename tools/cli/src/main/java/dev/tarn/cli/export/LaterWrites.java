@@ -42,7 +42,7 @@ final class LaterWrites {
         AtomicLong bytes = new AtomicLong();
         stream.read(from, end, logged -> {
             LaterRecord record = LaterRecord.newBuilder()
-                    .setValue(unsafeWrap(logged.value()))
+                    .setValue(unsafeWrap(logged.asWritten()))
                     .setAppendTimeMs(logged.appendTimeMs())
                     .setEpoch(logged.epoch())
                     .build();

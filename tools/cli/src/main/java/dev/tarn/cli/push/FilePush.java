@@ -28,6 +28,7 @@ import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Patches;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.Compression;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
@@ -76,7 +77,7 @@ public final class FilePush {
     private final Admin admin;
     private final PushJob job;
     private final @Nullable String latestBy;
-    private final boolean compress;
+    private final Compression compression;
     private final ExpectedRows expected;
     private final Consumer<String> notes;
     private final int threads = Input.threads();
@@ -88,7 +89,7 @@ public final class FilePush {
             TarnClient client,
             PushJob job,
             @Nullable String latestBy,
-            boolean compress,
+            Compression compression,
             ExpectedRows expected,
             Consumer<String> notes) {
         this.expected = expected;
@@ -96,7 +97,7 @@ public final class FilePush {
         admin = client.admin();
         this.job = job;
         this.latestBy = latestBy;
-        this.compress = compress;
+        this.compression = compression;
         this.notes = notes;
     }
 
@@ -242,8 +243,8 @@ public final class FilePush {
                 : job.target().patch() ? confirmed.and(Check.FEWER_PARTS) : confirmed;
         columns.noteInput(
                 files.exported().isPresent() ? served : files.ends().requireLike(served, job.servedAtStart(), ofEnds));
-        if (compress && job.target().dictionary() == null) {
-            await(job.compress(sample(input, codec)));
+        if (job.target().dictionary() == null) {
+            await(job.compress(compression, () -> sample(input, codec)));
         }
         DeleteFlag flag = checks.deleteFlag();
         Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(codec)) : flag::value;
@@ -269,9 +270,7 @@ public final class FilePush {
         PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
         columns.noteInput(InputEnds.served(job.dataset(), false));
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
-        if (compress) {
-            await(job.compress(rows.sample()));
-        }
+        await(job.compress(compression, rows::sample));
         List<TaskResult> results = rows.write(unserved, exact);
         files.requireUnchanged();
         expected.check(rows.keys());

@@ -21,6 +21,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.Compression;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
@@ -75,11 +76,13 @@ public final class PushCommand extends Subcommand {
     @Nullable
     Long expectRows;
 
-    /** See {@link PushJob#compress} for what it gains, and why it is off. */
     @Option(
             names = "--compress",
-            description = "Store and send the values with zstd, and a dictionary that is trained on the first rows.")
-    boolean compress;
+            negatable = true,
+            description =
+                    "Store and send the values with zstd, or don't. Default: only large values that shrink to half.")
+    @Nullable
+    Boolean compress;
 
     @Option(names = "--patch", description = "Replace only the keys of these rows, and keep all others.")
     boolean patch;
@@ -135,7 +138,7 @@ public final class PushCommand extends Subcommand {
         if (deleteIf != null && (!patch || latestBy != null)) {
             throw wrongUsage("--delete-if goes with --patch, and not with --latest-by");
         }
-        if (patch && compress) {
+        if (patch && Compression.of(compress) == Compression.ALWAYS) {
             throw wrongUsage("A patch can't be compressed. Leave out --compress");
         }
         String trialRegion = canary == null ? null : knownRegion(canary);
@@ -250,7 +253,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
-        return new FilePush(client, job, latestBy, compress, expected(), this::note);
+        return new FilePush(client, job, latestBy, Compression.of(compress), expected(), this::note);
     }
 
     private ExpectedRows expected() {

@@ -16,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
+import dev.tarn.push.Compression;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
@@ -124,7 +125,7 @@ final class DatasetRestore {
 
     /** Returns the number of keys. */
     private long upload(PushJob job, Consumer<String> notes) throws IOException {
-        FilePush push = new FilePush(client, job, null, false, ExpectedRows.ANY, notes);
+        FilePush push = new FilePush(client, job, null, Compression.WHERE_IT_PAYS, ExpectedRows.ANY, notes);
         push.restoreExactly();
         return (dataset.getGroup().isEmpty()
                         ? push.run(files, PushJob.Option.UNCHECKED)
