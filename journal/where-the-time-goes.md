@@ -71,3 +71,7 @@ The machines mostly waited, so the cures are in how they coordinate.
 | Beginning a push takes 9 s, and a swap 5 s | Thirty and sixteen times their limits | Open. Beside a push of hours, neither matters |
 
 The pilot had none of the first three. It lost no read or write, and took 38 s for a push of 3 GB under load.
+
+## Questions for a second run
+
+The read path, the queue, placement and the pacer have all changed since. With the same plan, does the push under load end, do writes survive it, and do reads survive the loss? The pilot runs again first, to try the new build.

@@ -40,10 +40,12 @@ class PacersTest {
         int next = random.nextInt(LEADERS);
 
         void send(double now) {
-            for (Pacer pacer; (pacer = pacers.of(producer, "push", next)).hasRoom(); next = random.nextInt(LEADERS)) {
+            while (pacers.of(producer, "push", next).hasRoom()) {
+                Pacer pacer = pacers.of(producer, "push", next);
                 pacer.sent(BLOCK_BYTES);
                 freeAt[next] = Math.max(freeAt[next], now) + BLOCK_BYTES / (next == 0 ? SLOW_BYTES_PER_SECOND : 40e6);
                 inFlight.add(new Sent(this, pacer, now, freeAt[next] + 0.1));
+                next = random.nextInt(LEADERS);
             }
         }
     }
