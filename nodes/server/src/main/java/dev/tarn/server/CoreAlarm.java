@@ -97,6 +97,8 @@ final class CoreAlarm {
         /** A period and a delay, each in seconds and nanoseconds. */
         private final MemorySegment setting = Arena.ofAuto().allocate(JAVA_LONG, 4);
 
+        private final MemorySegment count = Arena.ofAuto().allocate(JAVA_LONG);
+
         private volatile boolean stopped;
 
         Ringer(ThreadFactory threads) {
@@ -113,7 +115,6 @@ final class CoreAlarm {
 
         private void ring() {
             Scheduling.cutInOnWaking();
-            MemorySegment count = Arena.ofAuto().allocate(JAVA_LONG);
             while (!stopped) {
                 Libc.awaitTimer(descriptor, count);
                 long silentSinceNanos = alarm.putOffNanos;

@@ -106,16 +106,14 @@ public final class Libc {
         return (int) syscall(TIMERFD_CREATE, CLOCK_MONOTONIC, O_CLOEXEC, 0, 0, 0);
     }
 
-    /** @param setting a {@code struct itimerspec} */
+    /** Takes a {@code struct itimerspec}, whose memory the caller keeps alive. */
     public static void setTimer(int timer, MemorySegment setting) {
         syscall(TIMERFD_SETTIME, timer, 0, setting.address(), 0, 0);
-        Reference.reachabilityFence(setting);
     }
 
-    /** Blocks until the timer is due, or a signal comes. */
+    /** Blocks until the timer is due, or a signal comes. The caller keeps the count's memory alive. */
     public static void awaitTimer(int timer, MemorySegment count) {
         syscall(READ, timer, count.address(), Long.BYTES, 0, 0);
-        Reference.reachabilityFence(count);
     }
 
     /** Zeroed pages that are this process's alone. */
