@@ -39,7 +39,7 @@ final class Connection {
 
     private static final int MAX_UNSENT_BYTES = 32 << 20;
     /** A buffer grows for a larger one. */
-    private static final int USUAL_REQUEST_BYTES = 16 << 10;
+    private static final int USUAL_REQUEST_BYTES = 2 << 10;
 
     private static final long NOT_WAITING = Sweeps.NEVER;
 

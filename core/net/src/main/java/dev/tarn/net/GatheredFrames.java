@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class GatheredFrames {
-    /** The loop's own buffer, while nothing is in it. */
+    /** The loop's own buffer, while nothing is in it. It grows with use, up to {@link Scratch#BYTES}. */
     private @Nullable ByteBuf spare;
 
     private @Nullable Batch batch;
@@ -29,6 +29,10 @@ final class GatheredFrames {
             this.reused = reused;
         }
 
+        int room() {
+            return (reused ? Scratch.BYTES : buffer.capacity()) - committed;
+        }
+
         boolean isReserved() {
             return buffer.refCnt() > 1;
         }
@@ -44,14 +48,14 @@ final class GatheredFrames {
         Batch open = batch;
         if (open == null
                 || open.link != link
-                || open.buffer.capacity() - open.committed < bytes
+                || open.room() < bytes
                 || open.isReserved()
                 || (open.reused && loans != null && loans.wouldLend(bytes))) {
             flush();
             open = begin(link, loans, bytes);
             batch = open;
         }
-        return open.buffer.writerIndex(open.committed).retain();
+        return open.buffer.writerIndex(open.committed).ensureWritable(bytes).retain();
     }
 
     private Batch begin(Link link, @Nullable Loans loans, int bytes) {
@@ -62,7 +66,7 @@ final class GatheredFrames {
         if (bytes > Scratch.BYTES) {
             return new Batch(link, ByteBufAllocator.DEFAULT.directBuffer(bytes), false);
         }
-        ByteBuf own = spare == null ? ByteBufAllocator.DEFAULT.directBuffer(Scratch.BYTES) : spare.clear();
+        ByteBuf own = spare == null ? ByteBufAllocator.DEFAULT.directBuffer(bytes) : spare.clear();
         spare = null;
         return new Batch(link, own, true);
     }

@@ -1,7 +1,7 @@
 package dev.tarn.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,8 @@ final class Scratch {
 
         private Views views() {
             if (views == null) {
-                ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
+                // From a pool, it would keep a chunk of megabytes from being freed.
+                ByteBuf memory = Unpooled.directBuffer(capacity, capacity);
                 views = new Views(memory, memory.nioBuffer(0, capacity).slice());
             }
             return views;

@@ -1,8 +1,8 @@
 package dev.tarn.net;
 
 import io.netty.channel.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ final class Sweeps {
     private static final int SHORTEST_PERIOD_MS = 25;
 
     private final EventLoop loop;
-    private List<Connection> listed = new ArrayList<>();
+    private final Queue<Connection> listed = new ArrayDeque<>();
     private @Nullable Future<?> timer;
     private long atMs = NEVER;
 
@@ -62,11 +62,15 @@ final class Sweeps {
     private void sweep() {
         timer = null;
         atMs = NEVER;
-        List<Connection> due = listed;
-        listed = new ArrayList<>();
         long nowMs = ThreadLoop.clockMs();
-        for (Connection connection : due) {
-            connection.sweep(nowMs);
+        int left = listed.size();
+        try {
+            for (; left > 0; left--) {
+                listed.remove().sweep(nowMs);
+            }
+        } finally {
+            // One connection's failure must not leave the others without deadlines.
+            needBy(left > 0 ? nowMs : NEVER);
         }
     }
 }

@@ -130,6 +130,23 @@ class LinkTest {
     }
 
     @Test
+    void aCallerThatDoesntReadIsNotReadAndThenGetsEveryReplyInOrder() throws IOException {
+        int size = 20 << 20;
+        SSLSocket socket = connect(jdk(), listen(secure).port());
+        socket.getOutputStream().write(hello());
+        socket.getOutputStream().write(frameFor(size));
+        await().atMost(Duration.ofMillis(TIMEOUT_MS)).until(() -> handled.get() == 1);
+        socket.getOutputStream().write(frameFor(8));
+        await().atMost(Duration.ofMillis(TIMEOUT_MS))
+                .during(Duration.ofMillis(500))
+                .until(() -> handled.get() == 1);
+        for (int expected : new int[] {size, 8}) {
+            assertThat(chunkOf(nextFrame(socket.getInputStream())).equals(noise(expected)))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void theJdksServerMayUpdateKeysAndSayGoodbyeWithItsLastReply() throws IOException {
         SSLServerSocket listener = open.register((SSLServerSocket)
                 jdk().getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress()));
