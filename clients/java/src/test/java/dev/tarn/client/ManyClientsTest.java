@@ -2,7 +2,6 @@ package dev.tarn.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.control.Servers;
@@ -184,7 +183,6 @@ class ManyClientsTest {
     }
 
     @Test
-    @KnownBug(value = "H460", failsWith = "the reads that a hiccup failed")
     void aQueueThatDrainsByItselfFailsNoRead() {
         startThreeWithOneCold();
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class KnownReplica {
     /** After so long, a read finds out whether a partition's trouble has passed. */
     private static final long TROUBLE_MS = 1000;
+    /** A stall that has lasted so much longer is no longer brief. */
+    private static final long HICCUP_MS = 30;
     /** A read would rather make two calls than one that is late by so much. */
     private static final float CALL_MS = 1;
     /** The same for one to a server with so many calls in flight. */
@@ -72,8 +74,13 @@ public final class KnownReplica {
     }
 
     private int grade(int priority, long nowMs) {
-        if (peer.isSuspect() && (peer.hasFailed() || isStalled(nowMs))) {
-            return peer.hasFailed() ? Rank.FAILED : Rank.STALLED;
+        if (peer.hasFailed()) {
+            return Rank.FAILED;
+        }
+        if (isStalled(nowMs)) {
+            return peer.lateForMs(nowMs) > peer.latency.backlogMs() + HICCUP_MS || peer.warming
+                    ? Rank.STALLED
+                    : Rank.BRIEFLY_STALLED;
         }
         if (nowMs < staleUntilMs && !allLag(nowMs)) {
             return Rank.STALE;

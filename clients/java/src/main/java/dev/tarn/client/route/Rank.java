@@ -10,13 +10,16 @@ public final class Rank {
     public static final int OFTEN_LATE = 2;
     static final int EASING_IN = 4;
     static final int UNCONNECTED = 6;
-    static final int WARMING = 8;
-    /** Its cutoff is above the read's priority. A read with no better choice waits. */
-    private static final int REFUSING = 10;
+    /** A hiccup is soon over, while a cold server that all clients turned to would be behind for far longer. */
+    static final int BRIEFLY_STALLED = 8;
 
-    static final int STALE = 12;
-    static final int STALLED = 14;
-    static final int FAILED = 16;
+    static final int WARMING = 10;
+    /** Its cutoff is above the read's priority. A read with no better choice waits. */
+    private static final int REFUSING = 12;
+
+    static final int STALE = 14;
+    static final int STALLED = 16;
+    static final int FAILED = 18;
     private static final int GRADES = 32;
 
     // Places.
