@@ -126,7 +126,9 @@ public final class Load {
             awaitEnd(windows.get(i));
             windows.get(i).serverCpuNanos = target.serverCpuNanos() - serverBefore;
             windows.get(i).clientCpuNanos = Cpu.nanosOf(ProcessHandle.current()) - clientBefore;
-            progress.accept(report(i));
+            if (secondsOf(i) > 0) {
+                progress.accept(report(i));
+            }
         }
         threads.forEach(Uninterruptibles::joinUninterruptibly);
         if (!Poll.until(Duration.ofMinutes(3), () -> readsInFlight.get() + writesInFlight.get() == 0)) {

@@ -73,6 +73,8 @@ public final class Line<G extends Line.Get> {
 
     // Of the present window, but for the last one's load.
     private long windowNanos;
+    private long windowEndNanos;
+    private long countedNanos;
     private int windowCutoff;
     private long passedWork;
     private boolean beganLong;
@@ -84,6 +86,8 @@ public final class Line<G extends Line.Get> {
         polledNanos = nowNanos;
         lastWithoutCutoffNanos = nowNanos;
         windowNanos = nowNanos;
+        windowEndNanos = nowNanos;
+        countedNanos = nowNanos;
     }
 
     public void add(G get, long nowNanos) {
@@ -113,10 +117,12 @@ public final class Line<G extends Line.Get> {
     }
 
     private void countLoad(long nowNanos) {
-        if (nowNanos - windowNanos < TARGET_NANOS) {
+        long beforeNanos = countedNanos;
+        countedNanos = nowNanos;
+        if (nowNanos < windowEndNanos) {
             return;
         }
-        load = (double) passedWork * nanosPerWork / (double) (nowNanos - windowNanos);
+        load = (double) passedWork * nanosPerWork / (double) Math.max(TARGET_NANOS, beforeNanos - windowNanos);
         double backlogNanos = backlogNanos();
         if (beganLong && load > 2) {
             double halvings = (double) windowCutoff / Priority.HALVING + DoubleMath.log2(load);
@@ -127,7 +133,9 @@ public final class Line<G extends Line.Get> {
             arrears = Math.max(arrears, FREE_DEBT + halvings - backlogsDebt());
         }
         beganLong = backlogNanos > 4 * TARGET_NANOS;
-        windowNanos = nowNanos;
+        // After a pause, the gets that come next were sent throughout it.
+        windowNanos = beforeNanos;
+        windowEndNanos = nowNanos + TARGET_NANOS;
         windowCutoff = cutoff();
         passedWork = 0;
     }

@@ -171,6 +171,17 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         assertThat(steady.answered).isEqualTo(steady.offered);
     }
 
+    @Test
+    void whatPilesUpInOnePauseAfterAnotherIsNotTakenForASteepOverload() {
+        Source steady = new Source(1, GetQueue.NO_PREFIX, 0.8);
+        run(2000);
+        nowNanos += 60 * MS;
+        run(3);
+        nowNanos += 30 * MS;
+        run(1000);
+        assertThat(steady.cutoffs.values()).allMatch(cutoff -> cutoff < Priority.HALVING / 2);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 10})
     void aQuietDatasetWaitsForNoOverloadFromItsFirstMoment(int times) {
