@@ -50,6 +50,11 @@ final class PinnedCluster implements AutoCloseable {
         }
         measured = cluster.nodes(PinnedCluster::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
+        if (secure) {
+            // Kafka has the JDK's AES-GCM, which does 50 MB/s without the optimising compiler.
+            cluster.nodes(node -> node.role() == Role.LOG)
+                    .forEach(node -> node.setOptions(FULL_SPEED.pinnedTo(Cores.list(cores.others()))));
+        }
         int servers = measured.size();
         for (int i = 0; i < servers; i++) {
             measured.get(i).setOptions(FULL_SPEED.pinnedTo(Cores.list(cores.ofServer(i, servers))));

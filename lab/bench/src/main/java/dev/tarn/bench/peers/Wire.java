@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Models the network between readers and servers: a veth pair with an MTU of 1,500, without delay or loss. Each end receives on
  * its own side's cores, as a card's interrupts would. TCP's windows then count in real segments, which loopback hides.
+ * Slow start after idle is off for the servers, as in the deployment files.
  *
  * <p>The benchmark and all its nodes run in one new network namespace, and only the readers' network threads enter a second.
  * That one has no loopback, so it reaches the nodes' usual addresses through the pair.
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 public final class Wire implements AutoCloseable {
     private static final String SET_UP = """
             PATH=$PATH:/usr/sbin
+            echo 0 >/proc/sys/net/ipv4/tcp_slow_start_after_idle
             ip link add wire mtu 1500 type veth peer name wire mtu 1500 netns $0
             end='ip address add $0/24 dev wire
               echo 1 >/proc/sys/net/ipv4/conf/wire/route_localnet
