@@ -1,5 +1,7 @@
 # Reused receive buffers in the Java client: not shown to pay yet
 
+[Lean links](lean-links.md) have since replaced all of this, and gained a third.
+
 ## The problem
 
 A read of 100 keys of 15 KB from 501 servers is 76 messages, and each is received into a new buffer. In a prototype on an Intel machine, one buffer for each thread took the client from 18.2 to 14.7 µs a key.
