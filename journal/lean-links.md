@@ -71,6 +71,7 @@ Valkey's CPU a key, divided by the variant's, for the read thread. A cell has on
 The last row is worse. That build also has the server's new queue, and the two were not told apart.
 
 **The client** read 100 keys from 501 servers for 1.32 to 1.35 times less CPU, in four trials of two runs: 21 µs a key against 29 back to back, and 26 against 35 with pauses.
+Without any JVM flag it cost the same, on JDK 25 and on 17, and gained 1.20 and 1.32 there, in one run.
 On six servers with 1 KB it gained 1.26 with TLS and 1.19 without, in one run. `bench clients wide --servers 501` gave 31.6 µs against 43.5, beside C's 19 to 20, in one run each on shared cores.
 
 **Gateways** took 3 to 45% less CPU a request in `bench gateway --rates`, in one run each. But Valkey's own CPU was 1 to 24% lower in that run too, so only the reads of single records clearly gained.
@@ -78,7 +79,21 @@ Their callers' side still goes through Netty's pipeline.
 
 The buffers, the direct reads, the direct writes and the shared timer were built together, and **not measured one by one**.
 
-WHOLE
+## The whole server
+
+`bench ladder --shape fan-out-1x15KB` on a quiet machine, with one server of each build. Every trial has a push and a swap. The new build has [the alarm](core-alarm.md), and not yet the queue.
+
+| Keys a second | | µs a key: all; the read thread | p99 of each window, ms |
+|--:|---|---|---|
+| 13,000 | Before | 70.9; 57.3 | 406, 7.5, 3.5 |
+| | Links | 64.4; 53.1 | 1.2, 1.1, 2.5 |
+| | Valkey | 59.6; 58.9 | 21, 20, 42 |
+| 16,000 | Before | 59.2; 51.0 | 36, 11, 5.3 |
+| | Links, and once more without the alarm | 58.2; 50.6, and 54.6; 46.7 | 25, 6.3, 11, and 6.7, 9.1, 4.1 |
+| | Valkey | 88.8; 57.7 | Reads failed |
+
+**The whole server gained 2 to 9%, and not the fifth that was asked.** It was kept for the client, and for the saturated server, which gains a fifth or more.
+The read thread costs 10 µs more here than on five shared cores. Our guess is the waking of eight nearly idle clients, in place of two.
 
 ## What didn't pay
 

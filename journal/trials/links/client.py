@@ -14,7 +14,7 @@ try:
     time.sleep(.7); clients = []
     for name in names:
         base, *sw = name.split('+'); sw = dict((s + '=true').split('=')[:2] for s in sw); plain = 'plain' in base; only('none' if plain else 'tls')
-        p = start(['java', f'@{W}/old/lib/jvm/common.options', '-XX:+UseG1GC', '-XX:ActiveProcessorCount=4', '-Xms512m', '-Xmx512m', '-XX:+AlwaysPreTouch', '-XX:+UseTransparentHugePages', '-Dtarn.client.cacheBytes=' + sw.get('cache', '0'), '-Darrays=' + sw.get('arrays', 'false'), *[f'-Dtarn.x.{k}={v}' for k, v in sw.items()],
+        p = start([*(['/usr/lib/jvm/java-17-openjdk-amd64/bin/java'] if 'j17' in sw else ['java'] if 'bare' in sw else ['java', f'@{W}/old/lib/jvm/common.options']), '-XX:+UseG1GC', '-XX:ActiveProcessorCount=4', '-Xms512m', '-Xmx512m', '-XX:+AlwaysPreTouch', '-XX:+UseTransparentHugePages', '-Dtarn.client.cacheBytes=' + sw.get('cache', '0'), '-Darrays=' + sw.get('arrays', 'false'), *[f'-Dtarn.x.{k}={v}' for k, v in sw.items()],
                    *(['-Dio.netty.allocator.type=pooled', '-Dio.netty.buffer.checkAccessible=false', '-Dio.netty.leakDetection.level=disabled'] if 'pooled' in sw else []),
                    '-cp', f'{W}/cls:{W}/{sw.get("b","old")}/lib/*:{W}/x/*', 'Wide', 'plain' if plain else W + '/certs', base.split('-')[0], sw.get('lanes', '1'), '10000', *[str(PORT + 10 * plain + i) for i in range(len(FLOORS))]],
                   E('WARM', '5,8,9'), stdin=sp.PIPE, stdout=sp.PIPE, stderr=open(f'{W}/tmp/wide{len(clients)}.err', 'w'), text=True)
