@@ -47,7 +47,8 @@ The cost was each connection's cold objects: the channel, its pipeline, contexts
 - Replies go straight to the socket. What it doesn't take is copied to Netty, and later bytes then queue behind that. So back-pressure, limits and moves between threads are as before.
 - Without epoll or BoringSSL the same code runs on Netty's reads and writes, and on the JDK's engine. It uses no private field and needs no JVM flag.
 - A lane's connections share one timer for their deadlines (`Sweeps`). Each had its own.
-- BoringSSL never replaces a key, and RFC 8446 allows one about 390 GB. A caller now replaces its connection after 256 GiB, at the next moment when it awaits nothing. Callers of 0.5.0 don't.
+- BoringSSL never replaces a key, and RFC 8446 allows one about 390 GB. A caller now opens a new connection after 256 GiB, and keeps the old one until its requests' deadlines. If that one breaks meanwhile, they fail only then.
+  Callers of 0.5.0 don't do this, and servers don't enforce it. The first version waited until nothing was awaited, which a reviewer, a model, noted may never be.
 - `Keyring` judged every connection's certificate every second: 3 ms a second for 2,048 connections, and 52 ms in a client with 4,500 on a crowded machine. It now judges each once,
   and again when the keys change or the first of them expires. That took it to 0.45 ms a second.
 

@@ -314,6 +314,17 @@ final class Connection {
         channel.close();
     }
 
+    /** The old connection gets no more requests, and stays for as long as a reply on it may be awaited. */
+    private void replace(Channel worn) {
+        long nowMs = ThreadLoop.clockMs();
+        long lastDeadlineMs = awaited.values().stream()
+                .mapToLong(request -> request.deadlineMs)
+                .reduce(nowMs, Math::max);
+        loop.schedule(() -> worn.close(), lastDeadlineMs - nowMs, TimeUnit.MILLISECONDS);
+        forgetLink();
+        wake();
+    }
+
     private void forgetLink() {
         connecting = null;
         link = null;
@@ -385,10 +396,8 @@ final class Connection {
         @Override
         void onReadEnd() {
             silentSinceMs = NOT_WAITING;
-            if (isWorn() && isCurrent(this) && awaited.isEmpty()) {
-                forgetLink();
-                channel.close();
-                wake();
+            if (isWorn() && isCurrent(this)) {
+                replace(channel);
             }
         }
 

@@ -295,6 +295,7 @@ abstract class Link extends ChannelDuplexHandler {
 
     final boolean isBacklogged() {
         if (backlogged) {
+            // This is one more than the mark exactly when Netty holds nothing. A wrong "no" would reorder bytes.
             backlogged = channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();
         }
         return backlogged;

@@ -60,6 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LinkTest {
     private static final String HOST = "127.0.0.1";
     private static final int TIMEOUT_MS = 120_000;
+    private static final int HELD = -1;
     private static final int[] SIZES = {0, 7, 15_360, 16_384, 100_000, Scratch.BYTES - 20, 700_000};
 
     @TempDir
@@ -67,6 +68,7 @@ class LinkTest {
 
     private final Closer open = Closer.create();
     private final AtomicInteger handled = new AtomicInteger();
+    private final CompletableFuture<Reply> held = new CompletableFuture<>();
     private ClusterConfig secure;
 
     @BeforeEach
@@ -247,12 +249,15 @@ class LinkTest {
                 new HostNames(InetAddress::getByName),
                 loops.next(),
                 Connection.KEEP_ALIVE_MS);
+        CompletableFuture<Reply> poll = connection.send(Request.of(callFor(HELD), TIMEOUT_MS));
         for (int i = 0; i < 14; i++) {
             Reply reply =
                     connection.send(Request.of(callFor(300_000), TIMEOUT_MS)).join();
             assertThat(reply.getStreamReply().getChunk().equals(noise(300_000))).isTrue();
         }
         assertThat(relay.connections).hasValue(4);
+        held.complete(replyTo(callFor(7)));
+        assertThat(poll.join()).isEqualTo(held.join());
     }
 
     @Test
@@ -330,6 +335,9 @@ class LinkTest {
     /** Odd sizes are answered from another thread. */
     private CompletableFuture<Reply> answer(Call call) {
         handled.incrementAndGet();
+        if (call.getFetchStream().getFrom() == HELD) {
+            return held;
+        }
         return call.getFetchStream().getFrom() % 2 == 0
                 ? completedFuture(replyTo(call))
                 : CompletableFuture.supplyAsync(() -> replyTo(call));
