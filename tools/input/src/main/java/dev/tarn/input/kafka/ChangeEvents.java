@@ -5,24 +5,12 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.records.Row;
-import dev.tarn.records.Typed;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
-import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the row out of one of Debezium's change events, in JSON with or without Kafka Connect's schema, or in Avro. */
 final class ChangeEvents {
-    /** What Debezium sends for a large value of PostgreSQL that an update didn't touch. */
-    private static final String UNAVAILABLE = "__debezium_unavailable_value";
-
-    private static final byte[] UNAVAILABLE_BYTES = UNAVAILABLE.getBytes(StandardCharsets.UTF_8);
-    private static final String UNAVAILABLE_BASE64 = Base64.getEncoder().encodeToString(UNAVAILABLE_BYTES);
-
     private ChangeEvents() {}
 
     /**
@@ -60,24 +48,12 @@ final class ChangeEvents {
                     ErrorCode.INVALID, "the value is no change event of Debezium, with \"op\" and a row in \"after\"");
         }
         after.columns().forEach((name, cell) -> {
-            if (isUnavailable(cell)) {
+            if (Placeholders.isOne(cell)) {
                 throw new OptionNeeded("the event has a placeholder for the value of '" + name
                         + "'. Give the table REPLICA IDENTITY FULL, move the group past such events with Kafka's"
                         + " tools, and have Debezium take a new snapshot");
             }
         });
         return Optional.of(after);
-    }
-
-    private static boolean isUnavailable(@Nullable Object cell) {
-        return switch (cell) {
-            case JsonNode json when json.isArray() -> json.size() == 1 && isUnavailable(json.get(0));
-            case JsonNode json -> UNAVAILABLE.equals(json.textValue()) || UNAVAILABLE_BASE64.equals(json.textValue());
-            case Typed(Schema _, Object value) -> isUnavailable(value);
-            case CharSequence text -> UNAVAILABLE.contentEquals(text);
-            case ByteBuffer bytes -> bytes.equals(ByteBuffer.wrap(UNAVAILABLE_BYTES));
-            case List<?> items -> items.size() == 1 && isUnavailable(items.getFirst());
-            case null, default -> false;
-        };
     }
 }

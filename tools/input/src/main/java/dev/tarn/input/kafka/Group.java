@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.collect.Maps;
 import dev.tarn.input.kafka.Note.Ends;
 import dev.tarn.input.kafka.Note.Origin;
 import dev.tarn.proto.SavedWrites;
@@ -139,7 +140,8 @@ final class Group {
             return true;
         }
         Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(offsets.keySet()));
-        committed(offsets.keySet()).forEach((source, start) -> reached.put(source, start.position.offset()));
+        Maps.filterValues(committed(offsets.keySet()), start -> !rounds.mayGoBack(start))
+                .forEach((source, start) -> reached.put(source, start.position.offset()));
         return offsets.entrySet().stream().allMatch(end -> reached.getOrDefault(end.getKey(), 0L) >= end.getValue());
     }
 

@@ -196,11 +196,16 @@ final class Rounds {
             if (round == null || !round.isOf(epoch)) {
                 return start.in(new Round(epoch, newRound.get(), offset, offset), offset);
             }
-            // What it sent while a restore began has been acknowledged, and hasn't counted.
-            return round.generation() == epoch.generation() && round.epoch() == epoch.epoch()
-                    ? start
-                    : afterLoss(source, start, round);
+            return mayGoBack(start) ? afterLoss(source, start, round) : start;
         });
+    }
+
+    /** Whether its offset is from before a loss or a restore. What was sent while a restore began is acknowledged, and hasn't counted. */
+    boolean mayGoBack(Start start) {
+        Round round = start.note().round();
+        return round != null
+                && round.isOf(epoch)
+                && (round.generation() != epoch.generation() || round.epoch() != epoch.epoch());
     }
 
     private Start afterLoss(TopicPartition source, Start start, Round round) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -12,8 +13,13 @@ import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.Row;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -108,6 +114,32 @@ class MessageDecoderTest {
             assertThatThrownBy(() -> rowKey(decoder(null, true), "ann", event)).isInstanceOf(OptionNeeded.class);
         }
         assertThatThrownBy(() -> rowKey(decoder(null, true), "ann", ROW)).hasMessageContaining("no change event");
+    }
+
+    @Test
+    void eachFormOfThePlaceholderStopsTheFeed() {
+        String text = "__debezium_unavailable_value";
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        byte[] point = HexFormat.of().parseHex("0101000020E6100000000000FC83D797C1000000FC83D797C1");
+        List<Object> forms = List.of(
+                text,
+                List.of(text),
+                Base64.getEncoder().encodeToString(bytes),
+                HexFormat.of().formatHex(bytes),
+                text.chars().boxed().toList(),
+                List.of("b68a35a7-17ad-35b3-af2a-ae46edb4545a"),
+                Map.of(text, text),
+                "{\"%s\":\"%s\"}".formatted(text, text),
+                Map.of("wkb", Base64.getEncoder().encodeToString(point), "srid", 4326));
+        for (Object form : forms) {
+            Map<String, Object> event = Map.of("op", "u", "after", Map.of("cell", form));
+            assertThatThrownBy(() -> ChangeEvents.rowAfter(new Row.Json(new ObjectMapper().valueToTree(event))))
+                    .as("%s", form)
+                    .hasMessageContaining("placeholder");
+        }
+        Map<String, Object> sound = Map.of("op", "u", "after", Map.of("a", List.of(95, 95), "b", "about " + text));
+        assertThat(ChangeEvents.rowAfter(new Row.Json(new ObjectMapper().valueToTree(sound))))
+                .isPresent();
     }
 
     private MessageDecoder decoder(KeyFormat keys) {

@@ -383,6 +383,25 @@ class TopicFeedTest {
     }
 
     @Test
+    void offsetsFromBeforeALossDoNotShowThatAnotherMemberHasCaughtUp() {
+        Counters world = new Counters(1, true, true) {
+            @Override
+            void mayCrash() {}
+        };
+        for (int loss = 0; loss < 5; loss++) {
+            // The second run commits the first's last batch.
+            world.run();
+            World.Member member = world.new Member();
+            TopicFeed feed = world.feed(member, world.group(member));
+            IntStream.range(0, 50).forEach(_ -> feed.step(ENDS, world.nowMs()));
+            assertThat(world.group(world.new Member()).hasReached(ENDS)).isTrue();
+
+            world.loseTheEndOfAPartition();
+            assertThat(world.group(world.new Member()).hasReached(ENDS)).isFalse();
+        }
+    }
+
+    @Test
     void commitsPastAnAbortedTransactionAtTheEndAsOtherMembersWaitForThat() {
         World world = new Events() {
             @Override
@@ -457,7 +476,7 @@ class TopicFeedTest {
     }
 
     /** A message deletes its key, or adds one to it and perhaps sets one of two fields. */
-    private static final class Counters extends World {
+    private static class Counters extends World {
 
         final int[] kinds;
 
