@@ -41,6 +41,22 @@ The last round's features bred about a hundred bugs where two met, so the rule w
 | 100 B, in memory | 42.6 | 45.6 | 123.5 |
 | The same, a tenth streamed | 44.0 | 46.9 | 108.8 |
 
+Through each interface, on one region with one server and three shared cores, the median of one run in ms:
+
+| Interface | Rows | Get | Get of an earlier version | Get by label | List | Top 20 |
+|---|--:|--:|--:|--:|--:|--:|
+| Java | 5 | 0.12 | 0.11 | 0.08 | 0.13 | 0.13 |
+| | 200 | 0.38 | 0.29 | 0.27 | 0.20 | 0.38 |
+| | 9,000 | 8.6 | 13.4 | 10.1 | 7.2 | 18.3 |
+| Embedded | 5 | 0.02 | 0.02 | 0.015 | 0.013 | 0.05 |
+| | 200 | 0.21 | 0.15 | 0.12 | 0.06 | 0.10 |
+| | 9,000 | 4.9 | 5.5 | 5.5 | 2.6 | 2.9 |
+| Python, over HTTP | 5 | 0.58 | 0.60 | 0.47 | 0.82 | 0.74 |
+| | 200 | 2.0 | 1.6 | 1.5 | 1.7 | 1.1 |
+| | 9,000 | 50 | 55 | 45 | 39 | 20 |
+
+The columns ran from left to right in a young JVM, which favours the later ones. A prefix of 30,000 keys was refused in 1.6 ms. The command takes 1.4 to 1.6 s for each, which is its start.
+
 A top 20 sends 2.7 KB, and the list 31 KB. The directory of the million keys has 18.5 MB, and took 0.8 to 1.8 s to build.
 
 ## Not built

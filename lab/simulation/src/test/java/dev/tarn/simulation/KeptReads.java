@@ -52,9 +52,7 @@ final class KeptReads {
         void start() {
             listed.forEach(version -> listedMs.putIfAbsent(version.getNumber(), startMs));
             ReadOptions options = ReadOptions.in(session);
-            var result = world.pick(reads.clients)
-                    .tarn()
-                    .records(reads.name)
+            var result = reads.throughAnyone()
                     .getAllAsync(
                             world.keys.all(),
                             byLabel ? options.withLabel(wanted.getLabel()) : options.withVersion(number));

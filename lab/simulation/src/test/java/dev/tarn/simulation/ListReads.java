@@ -47,9 +47,7 @@ final class ListReads {
         boolean asWriter = world.oneIn(4);
         int ownWrites = asWriter ? reads.judge.savedWrites() : 0;
         Listing listing = ordered ? Listing.ALL.orderBy("-required") : Listing.ALL;
-        var result = world.pick(reads.clients)
-                .tarn()
-                .records(reads.name)
+        var result = reads.throughAnyone()
                 .listAsync(
                         member,
                         limit == Integer.MAX_VALUE ? listing : listing.limit(limit),

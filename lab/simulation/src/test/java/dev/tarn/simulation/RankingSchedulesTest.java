@@ -1,5 +1,9 @@
 package dev.tarn.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedCore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -33,7 +37,7 @@ class RankingSchedulesTest {
                             "earlier version by label",
                             "call by label",
                             "version below the session's floor")
-                    .contains("whole list", "list that was cut short", "replica's list");
+                    .contains("whole list", "list that was cut short", "replica's list", "embedded answer");
         }
     }
 
@@ -45,11 +49,19 @@ class RankingSchedulesTest {
                 simulation -> {
                     World world = simulation.world;
                     world.keys = UserKeys.PLACED;
-                    world.moreReads = reads -> {
+                    List<EmbeddedCore> readers = new ArrayList<>();
+world.moreReads = reads -> {
+SimClient host = world.newClient("host of " + reads.name, world.pick(World.REGIONS));
+reads.embedded = SimApplication.embed(world, host, EmbeddedOptions.of(reads.name, world.directoryOf(reads.name)), host.process().workers());
+readers.add(reads.embedded);
                         new KeptReads(world, reads, done).readOften();
                         new ListReads(world, reads, done).start();
                     };
                     user.accept(simulation);
+for (EmbeddedCore reader : readers) {
+done.add("embedded answer", (int) reader.status().localReads());
+world.scheduler.await(RandomUser.PATIENCE_MS, "Closing an embedded reader", reader.close());
+}
                 });
     }
 }

@@ -75,10 +75,14 @@ final class SimApplication extends SimNode {
     }
 
     EmbeddedCore embed(SimProcess started, SimClient client, EmbeddedOptions options) {
+return embed(world, client, options, Objects.requireNonNullElse(listenerThread, started.workers()));
+}
+
+static EmbeddedCore embed(World world, SimClient client, EmbeddedOptions options, Executor listenerThread) {
+SimProcess started = client.process();
         Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
         Resources resources = new Resources(
-                started,
-                forbiddenLog(),
+                started, forbiddenLog(world),
                 lane,
                 lane,
                 started.workers(),
@@ -90,12 +94,10 @@ final class SimApplication extends SimNode {
                 client.tarn(),
                 options,
                 resources,
-                null,
-                Objects.requireNonNullElse(listenerThread, started.workers()),
-                world.random);
+                null, listenerThread, world.random);
     }
 
-    private Log forbiddenLog() {
+    private static Log forbiddenLog(World world) {
         return Reflection.newProxy(Log.class, (_, method, _) -> {
             world.scheduler.check(false, () -> "An embedded reader has no right to the log, and called " + method);
             return null;

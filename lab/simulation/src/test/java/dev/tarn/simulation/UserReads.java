@@ -1,5 +1,7 @@
 package dev.tarn.simulation;
 
+import dev.tarn.client.RecordDataset;
+import dev.tarn.embedded.EmbeddedCore;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -23,10 +25,13 @@ final class UserReads {
     private final World world;
     final String name;
     private final Scheduler scheduler;
-    final List<SimClient> clients;
+    private final List<SimClient> clients;
     final Judge judge;
     final UserWrites writes;
     private boolean stopped;
+
+/** Null unless the dataset has an embedded reader. */
+EmbeddedCore embedded;
 
     UserReads(Simulation simulation, String name, Judge judge, UserWrites writes) {
         this.writes = writes;
@@ -44,7 +49,11 @@ final class UserReads {
         world.moreReads.accept(this);
     }
 
-    boolean isStopped() {
+    RecordDataset throughAnyone() {
+return embedded != null && world.oneIn(3) ? embedded.records() : world.pick(clients).tarn().records(name);
+}
+
+boolean isStopped() {
         return stopped;
     }
 

@@ -1,5 +1,8 @@
 package dev.tarn.simulation;
 
+import dev.tarn.client.ErasureAdmin;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
@@ -67,10 +70,27 @@ final class UserWrites {
 
     /** At most half of the keys are erased, so that the others still test the rest. */
     void erase() {
+if (world.keys.placed() && world.oneIn(4)) {
+eraseSecondMember();
+return;
+}
         send(new Write(2 * world.random.nextInt(Oracle.KEYS / 2), Change.ERASE, Map.of()));
     }
 
-    String someLabel() {
+    private void eraseSecondMember() {
+List<Integer> keys = UserReads.ALL.subList(UserKeys.PER_MEMBER, 2 * UserKeys.PER_MEMBER);
+keys.forEach(key -> oracle.add(new Write(key, Change.ERASE, Map.of())));
+world.scheduler.note(() -> "user: erases the prefix 1");
+untilErased(admin -> admin.erasePrefixes(List.of(1), session));
+keys.forEach(_ -> judge.saved(world.scheduler.nowMs()));
+}
+
+private void untilErased(Function<ErasureAdmin, CompletableFuture<?>> erasure) {
+world.scheduler.await(RandomUser.PATIENCE_MS, () -> world.scheduler.await(RandomUser.PATIENCE_MS, "An erasure",
+erasure.apply(world.pick(clients).admin().erasures(name)).handle((_, failure) -> Optional.ofNullable(failure).map(Throwable::getMessage))));
+}
+
+String someLabel() {
         return world.pick(labels);
     }
 
@@ -162,17 +182,7 @@ final class UserWrites {
     private void save(int index) {
         Write write = oracle.writes().get(index);
         if (write.change() == Change.ERASE) {
-            world.scheduler.await(
-                    RandomUser.PATIENCE_MS,
-                    () -> world.scheduler.await(
-                            RandomUser.PATIENCE_MS,
-                            "An erasure",
-                            world.pick(clients)
-                                    .admin()
-                                    .erasures(name)
-                                    .erase(List.of(world.keys.of(write.key())), session)
-                                    .handle((_, failure) ->
-                                            Optional.ofNullable(failure).map(Throwable::getMessage))));
+untilErased(admin -> admin.erase(List.of(world.keys.of(write.key())), session));
             return;
         }
         Map<String, Object> fields = write.fields();
