@@ -58,7 +58,7 @@ final class Candidates {
         if (base == null || directory == null) {
             return base == null;
         }
-        if (base.indexResidence().isCold() && (tier == ReadTier.NETWORK || tier == ReadTier.DISK)) {
+        if (base.indexResidence().isCold() && tier.mustNotWait()) {
             throw new Postponed(ReadTier.WAITING);
         }
         if (keys.count() > 0) {

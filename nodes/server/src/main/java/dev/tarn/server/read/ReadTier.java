@@ -28,4 +28,9 @@ enum ReadTier {
         this.readsPerDataset = readsPerDataset;
         this.coldPages = coldPages;
     }
+
+/** Whether it runs on a network thread. */
+boolean mustNotWait() {
+return coldPages == ColdPagePolicy.SKIP;
+}
 }
