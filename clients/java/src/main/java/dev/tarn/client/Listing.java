@@ -31,7 +31,7 @@ public final class Listing {
         return new Listing(order, rows);
     }
 
-    /** @param each what to return of each row, or null for its value */
+    /** The view that returns this of each row, or with null its value. */
     @Internal
     public View.Rows of(@Nullable View each) {
         return View.Rows.of(each, order, limit);

@@ -77,7 +77,8 @@ final class ListReads {
                 result.values().stream().map(UserColumns::fields).toList();
         List<Map<String, Object>> rows = rowsByKey(member, keys, values);
         Comparator<Integer> order = ordered
-                ? Comparator.comparing((Integer key) -> -(long) rows.get(key).get("required"))
+                ? Comparator.comparingLong(
+                                (Integer key) -> -(long) rows.get(key).get("required"))
                         .thenComparing(key -> key)
                 : Comparator.naturalOrder();
         world.scheduler.check(

@@ -1,13 +1,13 @@
 package dev.tarn.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.tarn.embedded.EmbeddedOptions;
-import dev.tarn.embedded.EmbeddedCore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tarn.embedded.EmbeddedCore;
+import dev.tarn.embedded.EmbeddedOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -50,18 +50,22 @@ class RankingSchedulesTest {
                     World world = simulation.world;
                     world.keys = UserKeys.PLACED;
                     List<EmbeddedCore> readers = new ArrayList<>();
-world.moreReads = reads -> {
-SimClient host = world.newClient("host of " + reads.name, world.pick(World.REGIONS));
-reads.embedded = SimApplication.embed(world, host, EmbeddedOptions.of(reads.name, world.directoryOf(reads.name)), host.process().workers());
-readers.add(reads.embedded);
+                    world.moreReads = reads -> {
+                        SimClient host = world.newClient("host of " + reads.name, world.pick(World.REGIONS));
+                        reads.embedded = SimApplication.embed(
+                                world,
+                                host,
+                                EmbeddedOptions.of(reads.name, world.directoryOf(reads.name)),
+                                host.process().workers());
+                        readers.add(reads.embedded);
                         new KeptReads(world, reads, done).readOften();
                         new ListReads(world, reads, done).start();
                     };
                     user.accept(simulation);
-for (EmbeddedCore reader : readers) {
-done.add("embedded answer", (int) reader.status().localReads());
-world.scheduler.await(RandomUser.PATIENCE_MS, "Closing an embedded reader", reader.close());
-}
+                    for (EmbeddedCore reader : readers) {
+                        done.add("embedded answer", (int) reader.status().localReads());
+                        world.scheduler.await(RandomUser.PATIENCE_MS, "Closing an embedded reader", reader.close());
+                    }
                 });
     }
 }

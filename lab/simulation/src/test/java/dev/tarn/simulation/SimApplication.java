@@ -75,14 +75,15 @@ final class SimApplication extends SimNode {
     }
 
     EmbeddedCore embed(SimProcess started, SimClient client, EmbeddedOptions options) {
-return embed(world, client, options, Objects.requireNonNullElse(listenerThread, started.workers()));
-}
+        return embed(world, client, options, Objects.requireNonNullElse(listenerThread, started.workers()));
+    }
 
-static EmbeddedCore embed(World world, SimClient client, EmbeddedOptions options, Executor listenerThread) {
-SimProcess started = client.process();
+    static EmbeddedCore embed(World world, SimClient client, EmbeddedOptions options, Executor listenerThread) {
+        SimProcess started = client.process();
         Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
         Resources resources = new Resources(
-                started, forbiddenLog(world),
+                started,
+                forbiddenLog(world),
                 lane,
                 lane,
                 started.workers(),
@@ -90,11 +91,7 @@ SimProcess started = client.process();
                 false,
                 world.shape.sizes(),
                 Resources.Machine.roomy(0));
-        return new EmbeddedCore(
-                client.tarn(),
-                options,
-                resources,
-                null, listenerThread, world.random);
+        return new EmbeddedCore(client.tarn(), options, resources, null, listenerThread, world.random);
     }
 
     private static Log forbiddenLog(World world) {

@@ -1,10 +1,10 @@
 package dev.tarn.simulation;
 
-import dev.tarn.client.RecordDataset;
-import dev.tarn.embedded.EmbeddedCore;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
+import dev.tarn.client.RecordDataset;
 import dev.tarn.client.Session;
+import dev.tarn.embedded.EmbeddedCore;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.States;
@@ -30,8 +30,8 @@ final class UserReads {
     final UserWrites writes;
     private boolean stopped;
 
-/** Null unless the dataset has an embedded reader. */
-EmbeddedCore embedded;
+    /** Null unless the dataset has an embedded reader. */
+    EmbeddedCore embedded;
 
     UserReads(Simulation simulation, String name, Judge judge, UserWrites writes) {
         this.writes = writes;
@@ -50,10 +50,12 @@ EmbeddedCore embedded;
     }
 
     RecordDataset throughAnyone() {
-return embedded != null && world.oneIn(3) ? embedded.records() : world.pick(clients).tarn().records(name);
-}
+        return embedded != null && world.oneIn(3)
+                ? embedded.records()
+                : world.pick(clients).tarn().records(name);
+    }
 
-boolean isStopped() {
+    boolean isStopped() {
         return stopped;
     }
 

@@ -1,8 +1,6 @@
 package dev.tarn.simulation;
 
 import dev.tarn.client.ErasureAdmin;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
@@ -14,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -70,27 +70,33 @@ final class UserWrites {
 
     /** At most half of the keys are erased, so that the others still test the rest. */
     void erase() {
-if (world.keys.placed() && world.oneIn(4)) {
-eraseSecondMember();
-return;
-}
+        if (world.keys.placed() && world.oneIn(4)) {
+            eraseSecondMember();
+            return;
+        }
         send(new Write(2 * world.random.nextInt(Oracle.KEYS / 2), Change.ERASE, Map.of()));
     }
 
     private void eraseSecondMember() {
-List<Integer> keys = UserReads.ALL.subList(UserKeys.PER_MEMBER, 2 * UserKeys.PER_MEMBER);
-keys.forEach(key -> oracle.add(new Write(key, Change.ERASE, Map.of())));
-world.scheduler.note(() -> "user: erases the prefix 1");
-untilErased(admin -> admin.erasePrefixes(List.of(1), session));
-keys.forEach(_ -> judge.saved(world.scheduler.nowMs()));
-}
+        List<Integer> keys = UserReads.ALL.subList(UserKeys.PER_MEMBER, 2 * UserKeys.PER_MEMBER);
+        keys.forEach(key -> oracle.add(new Write(key, Change.ERASE, Map.of())));
+        world.scheduler.note(() -> "user: erases the prefix 1");
+        untilErased(admin -> admin.erasePrefixes(List.of(1), session));
+        keys.forEach(_ -> judge.saved(world.scheduler.nowMs()));
+    }
 
-private void untilErased(Function<ErasureAdmin, CompletableFuture<?>> erasure) {
-world.scheduler.await(RandomUser.PATIENCE_MS, () -> world.scheduler.await(RandomUser.PATIENCE_MS, "An erasure",
-erasure.apply(world.pick(clients).admin().erasures(name)).handle((_, failure) -> Optional.ofNullable(failure).map(Throwable::getMessage))));
-}
+    private void untilErased(Function<ErasureAdmin, CompletableFuture<?>> erasure) {
+        world.scheduler.await(
+                RandomUser.PATIENCE_MS,
+                () -> world.scheduler.await(
+                        RandomUser.PATIENCE_MS,
+                        "An erasure",
+                        erasure.apply(world.pick(clients).admin().erasures(name))
+                                .handle((_, failure) ->
+                                        Optional.ofNullable(failure).map(Throwable::getMessage))));
+    }
 
-String someLabel() {
+    String someLabel() {
         return world.pick(labels);
     }
 
@@ -182,7 +188,7 @@ String someLabel() {
     private void save(int index) {
         Write write = oracle.writes().get(index);
         if (write.change() == Change.ERASE) {
-untilErased(admin -> admin.erase(List.of(world.keys.of(write.key())), session));
+            untilErased(admin -> admin.erase(List.of(world.keys.of(write.key())), session));
             return;
         }
         Map<String, Object> fields = write.fields();

@@ -169,7 +169,9 @@ public final class ControlView {
                     hasIt,
                     later -> !later.containsDatasets(dataset),
                     Math.min(deadlineMs, hopelessMs) - loop.nowMs(),
-                    state.containsDatasets(dataset) ? "The version or the session that the read names is not known here, but it may be new. " : "No such dataset is known here, but it may be new. ");
+                    state.containsDatasets(dataset)
+                            ? "The version or the session that the read names is not known here, but it may be new. "
+                            : "No such dataset is known here, but it may be new. ");
         });
     }
 

@@ -26,6 +26,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,7 @@ public final class PrefixDirectory implements AutoCloseable {
         } catch (IOException e) {
             throw StoreErrors.io("write", directory.resolve(FILE), e);
         } catch (UncheckedIOException e) {
-            throw StoreErrors.io("write", directory.resolve(FILE), e.getCause());
+            throw StoreErrors.io("write", directory.resolve(FILE), Objects.requireNonNull(e.getCause()));
         } finally {
             StoreFiles.delete(directory.resolve(UNSORTED));
             StoreFiles.delete(directory.resolve(DRAFT));

@@ -105,8 +105,9 @@ class ListsIT {
                 .ok();
         assertThat(both.at("/results/0/values")).isEqualTo(both.at("/results/1/values"));
 
-        assertThat(post("list", "'prefix':[-2],'order_by':'-n','limit':1").ok().get("keys")).isEqualTo(json("[[-2,9999]]"));
-post("list", "'prefix':[-1],'limit':1").assertRefused(413, "more than 10000 keys");
+        assertThat(post("list", "'prefix':[-2],'order_by':'-n','limit':1").ok().get("keys"))
+                .isEqualTo(json("[[-2,9999]]"));
+        post("list", "'prefix':[-1],'limit':1").assertRefused(413, "more than 10000 keys");
         post("list", "'prefix':[17,1]").assertRefused(400, "one part for each of [member]");
         post("list", "'prefix':[17],'order_by':'v'").assertRefused(400, "a list is ordered by");
         post("list", "'prefix':[17],'order_by':'nothing'").assertRefused(400, "not in the schema");
@@ -134,9 +135,10 @@ post("list", "'prefix':[-1],'limit':1").assertRefused(413, "more than 10000 keys
                 "{\"member\":%d,\"item\":%d,\"n\":%2$d,\"v\":[%2$d],\"text\":\"" + "the same words ".repeat(20) + "\"}";
         Stream<String> usual = IntStream.range(0, 1200).mapToObj(i -> row.formatted(i % 100, i / 100));
         Stream<String> tooMany = IntStream.rangeClosed(0, 10_000).mapToObj(i -> row.formatted(-1, i));
-Stream<String> most = IntStream.range(0, 10_000).mapToObj(i -> row.formatted(-2, i));
+        Stream<String> most = IntStream.range(0, 10_000).mapToObj(i -> row.formatted(-2, i));
         Path file = Files.write(
-                dir.resolve("rows.jsonl"), Stream.of(usual, tooMany, most).flatMap(rows -> rows).toList());
+                dir.resolve("rows.jsonl"),
+                Stream.of(usual, tooMany, most).flatMap(rows -> rows).toList());
         cluster.tarn("push", NAME, file.toString(), "--compress");
     }
 }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ListRead {
     private static final int[] NO_KEYS = {};
 
-/** Ranking takes about 0.6 µs a row, and a network thread has a millisecond for a read. */
-private static final int QUICKLY_RANKED = 1_500;
+    /** Ranking takes about 0.6 µs a row, and a network thread has a millisecond for a read. */
+    private static final int QUICKLY_RANKED = 1_500;
 
     private final Candidates candidates = new Candidates();
     private final ListedKeys keys = candidates.keys;
@@ -80,9 +80,12 @@ private static final int QUICKLY_RANKED = 1_500;
         position = lowestPosition;
         try {
             if (candidates.gather(held, tier)) {
-if (tier.mustNotWait() && keys.count() > QUICKLY_RANKED && request.view() instanceof View.Rows rows && rows.isRanked()) {
-throw new Postponed(ReadTier.WAITING);
-}
+                if (tier.mustNotWait()
+                        && keys.count() > QUICKLY_RANKED
+                        && request.view() instanceof View.Rows rows
+                        && rows.isRanked()) {
+                    throw new Postponed(ReadTier.WAITING);
+                }
                 request.replacePrefix(keys);
                 return true;
             }

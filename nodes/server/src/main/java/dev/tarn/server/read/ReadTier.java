@@ -29,8 +29,8 @@ enum ReadTier {
         this.coldPages = coldPages;
     }
 
-/** Whether it runs on a network thread. */
-boolean mustNotWait() {
-return coldPages == ColdPagePolicy.SKIP;
-}
+    /** Whether it runs on a network thread. */
+    boolean mustNotWait() {
+        return coldPages == ColdPagePolicy.SKIP;
+    }
 }
