@@ -95,6 +95,49 @@ Busy peers give a rebuild only what their reads can spare. A prototype got 125 M
 The cap holds for a region's log nodes on average. A base's partitions are spread over all of them, so two rebuilds can read from one node at the same moment.
 None of the alternatives was measured.
 
+## The live stream first
+
+[H1420](bugs/H1420-stale-reads-during-a-rebuild.md) has the cause. These are runs of its command, with 24 JVMs on five cores of a shared machine, which were always full. Each figure is the highest lag of a serving replica in a healthy region.
+
+RUNS
+
+| Option | Result |
+|---|---|
+| Lower the spare threads' priority in a crowded cluster too | Not tried. Other processes would starve them, which is why ranks are off there |
+| Lower the budgets' floors | Not tried. The jobs that took the CPU move few bytes |
+| **Rest the spare threads for seven times what their last job waited,** while a replica is held up | Chosen. Their share of a lagging server's CPU fell from a quarter to a tenth. With idle cores a job waits for nothing, so nothing rests |
+
+They don't rest while the server heads a partition that it doesn't serve, since that would prolong an outage. My first version lacked that, which I found by reading.
+
+The live threads then get about half of such a server's CPU, and are still full. Nearly all of it goes to folding the merges of a few hot keys, so a stream that outgrows a server still breaks Fresh.
+In the first run after the fix, with a compiler on the same cores, 17 writes stalled for 10 to 12 s as the wiped region started. A few reads ended late in runs before and after the fix.
+
+## A late log
+
+Any replica that lagged by 2.5 to 10 s used to cut its server's budgets, so a late log would have slowed every server at once. Now only a replica that its own server holds up counts.
+`trials/late-log` adds 3 s to every replica's lag, and moves 1.5 GB between three servers in memory, on five cores and without reads. It doesn't slow the log's records themselves.
+
+| MB/s | Target | Before, one run | After, two runs |
+|---|--:|--:|--:|
+| A push, from its first row until it is served | 100 | 33 | 178, 203 |
+| A rebuild's bases | 300 | 25 | 969, 1,126 |
+
+## Many sources
+
+A base came from the first peer in line that had it, or else all of a server's bases came from the log. Blocks lie at the same offsets in every copy, so any chunk can come from any peer.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which peer | One for each base, in rotation; or the quickest for each chunk | The quickest, by the time that its recent chunks took. That includes the way and the wait for its budget, so one rule covers busy neighbours and other regions |
+| When other regions count | Always; or while all neighbours are busy | While they are busy. Bytes between regions cost money, and an idle neighbour is quicker |
+| A turn at the log | Drop it; keep it for all bases; or for four at a time | Four. For all, its 512 MiB/s was a ceiling, and a single region has no other source to add |
+| Chunks under way | Eight; or up to 48 for rebuilds | 48, within a sixteenth of the heap. Eight can't cover a way of 80 ms. Pushes keep eight, since their bursts would hit reads |
+
+None of the alternatives was measured. `bench bulk --only rebuild --rebuild-mb 1200`, in memory on five cores, gave 254 MB/s with a read p99 of 4.6 ms. The build before gave 81 and 7.8, but other tests began
+to share its cores, so that pair proves little. [Scattered placement](scattered-placement.md#a-lost-server) has the run with 12 servers.
+
+A stream store still comes from one peer, since stores cut their chunks at different offsets. In a scattered dataset that makes six sources.
+
 ## Other runs for release 0.1.0
 
 The manual's mass rebuild is of commit `0fb2bc4`.

@@ -52,24 +52,24 @@ class LiveFirstTest {
         b.liveWorkWaitMs = 1_500;
         rig.loop.runFor(10_000);
 
-        a.setLogAway(true);
-        rig.loop.runFor(20_000);
+        assertThat(states(b)).contains("following");
 
-        assertThat(b.report().getReplicasList()).allMatch(replica -> replica.getLagMs() < 10_000);
+        a.setLogAway(true);
+        rig.loop.runFor(6_000);
+
+        assertThat(states(b)).doesNotContain("following");
     }
 
     @Test
     void aSlowFollowerDoesNotBlameItsLeader() {
         TestServer c = rig.server("c");
         c.liveWorkWaitMs = 2_600;
-        double before = c.logBytes();
+        int probes = a.probesReceived;
 
         rig.loop.runFor(20_000);
 
-        assertThat(c.logBytes()).isEqualTo(before);
-        assertThat(c.report().getReplicasList())
-                .extracting(ReplicaReport::getState)
-                .containsOnly("following");
+        assertThat(a.probesReceived).as("searches for another source").isEqualTo(probes);
+        assertThat(states(c)).containsOnly("following");
         assertThat(c.replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
     }
 
@@ -103,6 +103,12 @@ class LiveFirstTest {
 
         assertThat(budget(a)).isLessThan(20e6);
         assertThat(budget(rig.server("c"))).isGreaterThan(FAST_BYTES_PER_SECOND);
+    }
+
+    private static List<String> states(TestServer server) {
+        return server.report().getReplicasList().stream()
+                .map(ReplicaReport::getState)
+                .toList();
     }
 
     private static double budget(TestServer server) {
