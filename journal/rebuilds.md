@@ -99,7 +99,13 @@ None of the alternatives was measured.
 
 [H1420](bugs/H1420-stale-reads-during-a-rebuild.md) has the cause. These are runs of its command, with 24 JVMs on five cores of a shared machine, which were always full. Each figure is the highest lag of a serving replica in a healthy region.
 
-RUNS
+| Build | Highest lag, s | Values that broke Fresh |
+|---|---|---|
+| Before | 27.1 | 140 |
+| With all changes, three runs | 8.8, 7.9, 6.5 | None |
+| With all but the spare threads' rest | 30.2 | 10 |
+
+Compilers shared the cores for a part of the first run with all changes, and of the run without the rest. So that last row suggests that the rest matters most, but doesn't prove it. The other changes were not run alone.
 
 | Option | Result |
 |---|---|

@@ -35,7 +35,10 @@ These use the real planner, three zones, and a greedy cover of 300 random batche
 | 1,500, 7,500 | 90.7; 81.6; 80.8; 80.6 | 12 | 497 | 70%; 35; 136 |
 | 1,500, 32,768 | 90.7; 81.7; 80.7; 80.5 | 12 | 828 | Not run |
 
-With a zone for each server, 12 servers took 4.2 messages when new, and 6.0 after scattering slices. A trade that the budget admits bit by bit sometimes leaves a block in two parts: with eight ways, 150 dense
+With three zones, any one of them covers a batch. With a zone for each server, free trades lost that: 12, 15 and 24 servers took up to 6.0, 7.2 and 11.4 messages. Preferring trades within
+every third server of the ring changed little, since one exception spoils such a column. Requiring it gave 4.0, 5.6 and 9.4. With four or five zones that left 12 servers hardly scattered, so there trades stay free.
+
+A trade that the budget admits bit by bit sometimes leaves a block in two parts: with eight ways, 150 dense
 servers ended with 18.8 neighbours. I did not find out why.
 
 **A replaced server must get its blocks back,** or the placement decays into a random one with a poll for each partition. A server used to give up first those partitions whose other servers it shared

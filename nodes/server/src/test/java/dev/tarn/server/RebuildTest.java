@@ -75,14 +75,14 @@ class RebuildTest {
     @CsvSource({"true, true, true", "false, true, true", "true, false, true", "true, true, false"})
     void aRebuildSparesBusyPeersIfItGetsATurnAtALogThatAnswers(boolean busy, boolean granted, boolean logAnswers)
             throws IOException {
-        rig.pushVersion(102, rows("x".repeat(400_000)), "a", "b", "c", "w");
-        // Or the peers together would be done before the controller answers.
-        rig.replicas().forEach(server -> server.readP99Micros = 50_000);
+        // Large enough that three peers aren't done before the controller answers.
+        rig.pushVersion(102, rows("x".repeat(1_000_000)), "a", "b", "c", "w");
         rig.logTurnBytesPerSecond = granted ? 10_000_000 : 0;
         if (!logAnswers) {
             rig.await(rig.log.delete(Topic.batch(Rig.DATASET, 102)));
         }
-        for (TestServer peer : List.of(rig.server("a"), rig.server("c"))) {
+        for (TestServer peer : List.of(rig.server("a"), rig.server("c"), rig.server("w"))) {
+            peer.readP99Micros = 1_000;
             rig.loop.repeat(100, () -> peer.meters.counter("tarn.read.keys").increment(busy ? 1000 : 1));
         }
         rig.loop.runFor(5_000);
@@ -90,7 +90,7 @@ class RebuildTest {
         b.wipe();
         b.start();
         rig.awaitServing("b");
-        assertThat(b.text(2, PUSHED)).hasSize(400_000);
+        assertThat(b.text(2, PUSHED)).hasSize(1_000_000);
         double fromLog = b.count("base.bytes", "source", "log_turn");
         assertThat(fromLog > 0).isEqualTo(busy && granted && logAnswers);
         assertThat(b.count("base.reread.bytes")).isZero();

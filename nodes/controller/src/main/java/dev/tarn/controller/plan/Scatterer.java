@@ -47,6 +47,7 @@ final class Scatterer {
     private final RebuildAdmission admission;
     private final int ways;
     private final int limit;
+    private final boolean inColumns;
     private final Map<Block, List<Line>> blocks = new LinkedHashMap<>();
     private final SetMultimap<Node, Block> blocksOn = LinkedHashMultimap.create();
     private final Set<Node> busy = new HashSet<>();
@@ -56,6 +57,8 @@ final class Scatterer {
         this.layout = layout;
         this.admission = admission;
         this.ways = ways;
+        long zones = layout.targets.stream().map(node -> node.zone).distinct().count();
+        inColumns = zones == 1 || zones >= 2L * layout.copies;
         limit = Math.ceilDiv(layout.lines.size() * layout.copies, layout.targets.size() * ways);
         for (Line line : movable) {
             add(line);
@@ -126,7 +129,8 @@ final class Scatterer {
         for (Node node : block.servers) {
             Seat mine = new Seat(block, node);
             for (Node other : isCrowded(mine) ? candidates : List.<Node>of()) {
-                for (Block theirs : fits(other, mine) ? blocksOn.get(other) : Set.<Block>of()) {
+                for (Block theirs :
+                        keepsColumns(node, other) && fits(other, mine) ? blocksOn.get(other) : Set.<Block>of()) {
                     if (theirs.way == block.way
                             && isFree(theirs)
                             && lines(theirs).size() == lines(block).size()
@@ -137,6 +141,15 @@ final class Scatterer {
             }
         }
         return trades.stream();
+    }
+
+    /**
+     * Slices are cut from the ring, so every third server is in a column that holds each partition once. While that lasts, a
+     * batch-get needs no more messages than a column has servers. Three zones are such columns by themselves, and with
+     * a few more, too few trades would suit both zones and columns.
+     */
+    private boolean keepsColumns(Node one, Node other) {
+        return !inColumns || one.index % layout.copies == other.index % layout.copies;
     }
 
     /** Whether a server can take the seat without crowding a zone or a machine. */

@@ -8,6 +8,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tarn.controller.plan.PlannedServer.Status;
 import dev.tarn.proto.Placement;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,6 +43,25 @@ class ScatterTest {
                 .as("one for each follower of a block")
                 .hasSizeLessThanOrEqualTo(servers * neighbours / 3);
         assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(mostShared);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "24"})
+    void aThirdOfTheServersStillHoldEveryPartition(int zones) {
+        PlannedRegion region = new PlannedRegion(24, zones, 192).settle();
+        Map<String, Integer> columns = new HashMap<>();
+        List<String> ring = region.hosts.values().stream()
+                .sorted(Comparator.comparing(zones == 24 ? PlannedServer::zone : PlannedServer::name))
+                .map(PlannedServer::name)
+                .toList();
+        ring.forEach(name -> columns.put(name, columns.size() % 3));
+        region.spread = Spread.DEFAULT;
+        region.askToScatter();
+
+        assertThat(region.settle().copies).isPositive();
+        assertThat(region.placements())
+                .allSatisfy(line ->
+                        assertThat(line.getReplicasList()).map(columns::get).containsExactlyInAnyOrder(0, 1, 2));
     }
 
     @ParameterizedTest
