@@ -34,7 +34,10 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         long offered;
         long answered;
         long longestNanos;
+        long refused;
+        long pauseNanos;
         boolean toldOfDataset;
+        boolean toldOfPrefix;
 
         Source(long dataset, long prefix, double load) {
             this.dataset = dataset;
@@ -45,6 +48,7 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
 
         void hear(int cutoff, boolean ofPrefix) {
             cutoffs.put(nowNanos, cutoff);
+            toldOfPrefix |= ofPrefix;
             toldOfDataset |= cutoff > 0 && !ofPrefix;
         }
     }
@@ -67,7 +71,8 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
 
     @Override
     public void answer(Get get, long waitedNanos, int cutoff, boolean ofPrefix) {
-        nowNanos += get.source.costNanos;
+        nowNanos += get.source.costNanos + get.source.pauseNanos;
+        get.source.pauseNanos = 0;
         get.source.answered++;
         get.source.longestNanos = Math.max(get.source.longestNanos, nowNanos - get.sentNanos);
         get.source.hear(cutoff, ofPrefix);
@@ -76,6 +81,7 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     @Override
     public void refuse(Get get, int cutoff, boolean ofPrefix) {
         nowNanos += GET_NANOS / 2;
+        get.source.refused++;
         get.source.hear(cutoff, ofPrefix);
     }
 
@@ -194,6 +200,50 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         assertThat(loud.answered).as("gets answered in the first half second").isGreaterThan(3000);
         run(5000);
         assertUndisturbed(quiet);
+    }
+
+    @Test
+    void aPauseInAQuietDatasetsTurnIsNotChargedToIt() {
+        Source quiet = new Source(1, GetQueue.NO_PREFIX, 0.05);
+        var unused = new Source(2, GetQueue.NO_PREFIX, 3);
+        run(3000);
+        quiet.pauseNanos = 40 * MS;
+        run(20);
+        assertThat(quiet.pauseNanos).isZero();
+        run(10);
+        countAnew();
+        run(200);
+        assertUndisturbed(quiet);
+    }
+
+    @Test
+    void aStarvedThreadWithFewGetsRefusesNone() {
+        Source few = new Source(1, GetQueue.NO_PREFIX, 0.6);
+        few.costNanos = 100 * MS;
+        few.ranks = false;
+        run(20_000);
+        assertThat(few.cutoffs.values()).containsOnly(0);
+        assertThat(few.refused).isZero();
+    }
+
+    @Test
+    void aPrefixThatIsAloneGetsTheWholeThreadAndItsBurstIsAnswered() {
+        Source alone = new Source(1, 7, 3);
+        alone.ranks = false;
+        run(300);
+        assertThat(alone.answered).isGreaterThan(2950);
+        alone.load = 0.01;
+        run(1000);
+        assertThat(alone.refused).isZero();
+        assertThat(alone.answered).isEqualTo(alone.offered);
+    }
+
+    @Test
+    void aGeneralOverloadIsNotToldAsAPrefixs() {
+        Source all = new Source(1, MANY_PREFIXES, 3);
+        run(3000);
+        assertThat(all.toldOfDataset).isTrue();
+        assertThat(all.toldOfPrefix).isFalse();
     }
 
     @Test
