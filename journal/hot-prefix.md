@@ -1,5 +1,7 @@
 # A popular or huge prefix
 
+`Shedder`, `Shares` and `HotPrefix` have since given way to [one queue](queue.md).
+
 ## The problem
 
 `--place-by` sends all of a member's reads to one slice. More servers then don't help a popular member, and since a

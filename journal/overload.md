@@ -1,5 +1,7 @@
 # Servers control overload
 
+`Shedder`, `Shares` and `HotPrefix` have since given way to [one queue](queue.md).
+
 ## The problem
 
 Until 0.3.0 each client limited itself by its own latency ([below](#the-first-design-a-limit-in-each-client)). That works for one busy client. But every client

@@ -125,3 +125,33 @@ From its first class, a server on a busy machine took 2.3 s with the archive to 
 So the start is quicker, but **the quiet machine showed no gain, and the target of 5 s is missed**. Its runs with the archive made 0.7 and 1.7 repeated calls a read, against 0.1 before and 0.3 without.
 An untested guess: a server that listens before the controller has marked it down gets every read and its retries, and refusing them at the reads' rank starves its own start. A client's retries after
 "This server doesn't know the dataset" are not even budgeted. The local runs' generator had one core, and may not have pressed as hard. A regression is not ruled out.
+
+## A closed port, and an ahead-of-time cache
+
+**Main had not regressed.** On five shared cores at 500 reads a second, most reads failed for 5.1 s with 0.5.0 and for 5.9 s with 74d58fa6, in one run each. But the benchmark had come to report the *last* failed read,
+which there was at 13.1 s. Such stragglers fell within the rehearsal, which ran at the reads' own rank, though the manual said otherwise. It now runs at the stream's rank.
+
+| Option | Verdict |
+|---|---|
+| Keep the port open for peers, and stop reading a connection at its first get | Not built. The gets that pile up look fresh when they are read, and would be a cold server's first overload |
+| Close a connection at its first get | Not built. Each attempt would cost a TLS handshake in a cold process |
+| **Keep the port closed until all replicas serve, or for 4 s** | Chosen. Peers wait that long at most, and read the log meanwhile. A new cluster's servers wait the whole 4 s |
+| A cache in place of the class archive | A cache is recorded from one process. So servers and gateways get one each, and commands and the tests keep the archive. CI trains nothing |
+| Drop the rehearsal | Not done. A cache holds profiles and no compiled code, and with it the rehearsal still took 10 to 15 s to satisfy the compiler |
+
+**JDK 25.0.3 runs the classes of a stale cache.** A jar of one class was rebuilt under the same name, and the program printed its old text. So the launcher names a cache by a checksum of Tarn's jars, the other jars' names and the JDK's release file.
+
+These are single runs on a quiet 32-core virtual machine, where the first two ran side by side. The figures are seconds after the kill.
+
+| `tarn bench clients ...` | Most reads are answered from | The last failed read |
+|---|--:|--:|
+| `blackout --regions 1 --peak 28600`; before, 15.7 to 18.5 | 5.0 | 5.3 |
+| The same with `--tls --value-bytes 15360 --peak 600` | 5.7 | 6.2 |
+| `power-cut`: 3 × 6 servers and the log, under 10 MB/s | 9.3 | 14.6 |
+
+**The targets of 3.5 and 10 s are missed.** A quarter of the first run's failures came after a port had opened: the first server to open gets all three servers' reads while it is cold, and sets a cutoff that takes a second to fade.
+
+The start itself is bound by one core. With TLS and no stream, on a busy machine, the port opened after 2.6 to 3.2 s: 0.3 in the launcher, 0.4 until `main`, 0.35 for the command line, 0.7 for TLS and checking in with the controllers, and 0.8 for the replicas.
+The quick compiler took 0.6 s of that. With a stream of 1.5 MB/s the replicas took about 4 s, on cores that CI shared.
+
+Next: check in while the stores open, drop the launcher's second JVM, and find the stragglers of `power-cut`.

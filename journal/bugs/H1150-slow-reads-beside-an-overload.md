@@ -34,3 +34,8 @@ This did not recur. In the simulation, where the generator is never late, seven 
 
 `tarn bench clients overload --clients 300` failed its last reads 1.4 and 1.8 s after the end. But its generator was starved and never reached the peak, so that run proves little.
 A late generator remains the likely cause of the earlier failures, and is unproven. The benchmark now prints how late it was.
+
+## With a queue in the server
+
+[Datasets now take turns](../queue.md). On cores of their own, no quiet read failed beside three and ten times the peak, and p99 was 5.1 and 6.9 ms. This bug stays open for that miss, and for these scenarios:
+their four servers share one core, so a get also waits for three other processes' slices, which no queue in a process can shorten.

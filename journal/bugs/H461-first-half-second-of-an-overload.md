@@ -7,4 +7,5 @@ Each client has to find out for itself that a server is late. Until the last has
 
 Real servers fared better: with 1,000 clients at 8.5 times the peak, 79% of the peak was answered in the first whole second.
 
-It is open. `ManyClientsTest.halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins` is expected to fail.
+**Fixed** by [a queue in the server](../queue.md), which cuts its backlog at once and lets refusals wait behind answers. `ManyClientsTest.halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins` failed before.
+Real servers answered 97% of the peak in that half second, in one run.

@@ -1,0 +1,77 @@
+# One queue in a server
+
+## The problem
+
+A server's queue was in its sockets, where it can't be seen or reordered. `Shedder` held it at 10 ms for all datasets together, so a quiet dataset waited
+as long as the loud one ([H1150](bugs/H1150-slow-reads-beside-an-overload.md)), and little was answered as an overload began ([H461](bugs/H461-first-half-second-of-an-overload.md)).
+`Shares` and `HotPrefix` decided who was refused, but not who waited. A prototype that took gets out of the sockets had cut the quiet reads over 5 ms from 39–65% to 1%.
+
+## The design
+
+`GetQueue` has a `Line` for each dataset and popular prefix. The disk uses the same `Line`, and a quota is a floor under its cutoff. The wait travels in the trailer that 0.5.0 already reads, so nothing is negotiated.
+The simulation sends a fifth of its clients' gets through the queue, and the client's tests run it in `FakeThread`.
+
+| Option | Verdict |
+|---|---|
+| Answer a line's highest priority first, as the prototype did | Not built. By reasoning, a job with a fixed number of reads under way fills the line with its lowest priorities, which then starve. Near the capacity it also lengthens the tail |
+| Order by arrival minus a time for each halving | Not built. That is an integral controller whose gain is either too high for late news, or so low that it starves too |
+| Evict the lowest whenever the backlog passes half of a timeout | Built first, and dropped. See the table |
+| **Order of arrival, a cutoff that follows a debt, and a jump to the measured load** | Chosen |
+
+## What each step gained
+
+These are real clients of 0.5.0's design before the real queue in simulated time ([the program](trials/QueueExploration.java)), one run each. A refusal costs half a get, and the timeout is 100 ms.
+"Onset" is the share of the capacity that 300 clients had answered in the first three half seconds at ten times the peak. "Hiccup" is the reads that failed when two servers at 72% were ten times as slow for 70 ms.
+
+| Step, each on top of the last | Onset | Hiccup |
+|---|---|--:|
+| `Shedder` | 43 and 13 in the first, for 100 and 1,000 clients | 197 |
+| Evict at half of the timeout, and refuse at once | 8, 14, 32 | 11,281 |
+| Refusals wait and get a share of the time, and one calm get in 32 is queued to learn the pace | 63, 76, 4 | 1,706 |
+| Jump to the measured load, in place of evicting | 66, 69, 56 | 85 |
+| The pace is a geometric mean | 66, 71, 57 | 65 |
+| Probes wait behind the longest line | 71, 75, 90 | 140 |
+| As landed, after the tuning below | 62, 79, 99 | 148 |
+
+- **Refusals.** With a tenth of the time, the onset was 77, 56, 72, but 1,000 clients with a timeout of 700 ms heard nothing for a second, and made 3,271 calls abroad. With 0.8 it was 53, 88, 71. The share is 0.4, and grows as they wait.
+- **The backlog's gain.** At one halving for 300 ms of backlog, 1,000 clients at three times the peak swung between 46 and 104%, and waits reached the timeout. At one for 100 ms they stay between 72 and 102%.
+
+## Wrong guesses
+
+- **That a probe should skip the queue.** A client stops sending to a late server until a later call is answered. A quick probe let it start again before it had heard the cutoff.
+- **That an arriving get's timeout could bound the line.** One get with 20 ms left cut everybody's backlog to 10 ms.
+- **That a pace is a ratio of sums.** A past of far cheaper gets then outweighs the present for good.
+- **That a turn's time is its tenant's.** A pause of 40 ms in a quiet dataset's turn made it wait for 80 ms afterwards. A turn now counts for 2 ms at most.
+- **That a window's gets arrived in that window.** After two pauses in a row, what had piled up passed for a steep overload.
+
+The last two were found after the run below, by reading it and a run of CI. Each has a test that failed before.
+
+## On real processes
+
+`tarn bench clients overload --regions 1 --clients 100` on a 32-core virtual machine, one run each. The new side also has that day's client and network layer.
+The host withheld 0.5 to 1.1% of the time from the old run and 1.3 to 3.3% from the new, so both are marked doubtful.
+
+| | Peak | Times | Answered | In the first half second | Quiet reads that failed, of 6,000 | Their p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 74d58fa6 | 28,782 | 3 | 98% | 85% | 64 | Failed |
+| | | 10 | 93% | 83% | 21 | 80 ms |
+| 6643b0f0 | 27,763 | 3 | 89% | **56%** | **0** | 5.1 ms |
+| | | 10 | 90% | **97%** | **0** | 6.9 ms |
+
+So the quiet dataset is now safe, and **narrowly misses 5 ms. The loud one lost 3 to 9 points, and the first overload began worse than before.** That overload is the process's first, so
+cold code is one suspect, and the false jumps above are another. Neither was isolated. An earlier run of the old code had 56% at ten times, so single runs vary by as much.
+
+A quiet get waits for the turn under way, which with refusals and a rest is up to 2.5 ms. The live threads also take a tenth of a full core, in slices of 3.5 ms. Shorter turns were not tried.
+
+CALM
+
+## Size
+
+The queue with `Admission`, `Quotas` and `Turns` has 17 named numbers where the old classes had 35. **It has more lines,** 780 against 638, since gets now have to be stored, scheduled and sent later.
+
+## Left
+
+- Lines belong to threads, so a dataset's cutoff differs between a server's threads.
+- The wait in the socket is still an estimate from turns. It decides whether to queue and what is reported, and no longer who is refused. Only `RehearsalTest` and the end-to-end tests run it together with the queue.
+- A hot prefix now fills its thread. On a core that several servers share, that slows the others more than the old limit did, which left the core idle.
+- Small reads wait in the same line as their dataset's large ones.
