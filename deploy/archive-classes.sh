@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prepares an installation to start quickly. It runs small clusters on the loopback address for about a minute, and writes
+# Prepares an installation to start quickly. It runs small clusters on the loopback address for one to two minutes, and writes
 #   lib/classes.jsa   the classes that short commands load
 #   lib/*.aot         for servers and gateways, their linked classes and what the compiler learned from reads and faults
 # Given a file, it writes only the first, to that file. Run it again after moving or upgrading Tarn or the JDK.

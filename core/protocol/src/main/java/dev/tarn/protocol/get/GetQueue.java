@@ -156,7 +156,8 @@ public final class GetQueue<G extends Line.Get> {
                 long beforeNanos = nowNanos;
                 nowNanos = worker.nowNanos();
                 // A longer turn was most likely paused, which is not its tenant's doing.
-                tenant.usedNanos += Math.min(2 * TURN_NANOS, nowNanos - beforeNanos + 1) * (tenant.datasetOfPrefix == null ? 1 : PREFIX_WEIGHT);
+                tenant.usedNanos += Math.min(2 * TURN_NANOS, nowNanos - beforeNanos + 1)
+                        * (tenant.datasetOfPrefix == null ? 1 : PREFIX_WEIGHT);
                 tenant.waits = tenant.size() > 0 && waiting.add(tenant);
                 calmAtNanos = tenant.waits ? calmAtNanos : Math.max(calmAtNanos, tenant.line.calmAtNanos());
             }
