@@ -3,7 +3,6 @@ package dev.tarn.client;
 import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.read.Codings;
-import dev.tarn.client.read.PracticeReads;
 import dev.tarn.client.read.Reader;
 import dev.tarn.client.route.Peers;
 import dev.tarn.client.route.Router;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -107,30 +105,30 @@ public final class TarnClient implements AutoCloseable {
 
     /** With so many network threads. One is cheapest for each read, while it keeps up. */
     public static TarnClient connect(ClusterConfig cluster, String region, int threads) {
-        TarnClient client = start(cluster, region, threads);
-        try {
-            await(client.connected()).rehearse(region);
-            return client;
-        } catch (TarnException e) {
+        TarnClient client = awaitConnected(start(cluster, region, threads));
+ client.practise();
+ return client;
+ }
+
+ /** For a command, which the practice reads would only delay. */
+ @Internal
+ public static TarnClient connectWithoutPractice(ClusterConfig cluster, String region) {
+ return awaitConnected(start(cluster, region));
+ }
+
+ private static TarnClient awaitConnected(TarnClient client) {
+ try { return await(client.connected()); } catch (TarnException e) {
             client.close();
             throw e;
         }
     }
 
-    private void rehearse(String region) {
-        control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
-            Lifetime rehearsal = new Lifetime();
-            Function<Transport, RawDataset> over = transport -> {
-                List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router standIns =
-                        new Router(region, loop, new Peers(region, loop, lanes, control, rehearsal, 0), control, 0);
-                Codings codings = new Codings(loop, transport);
-                return new RawDataset(name, new Reader(loop, lanes, control, standIns, codings, lifetime, 0), writer);
-            };
-            // A real read would connect to the servers of a dataset that may never be used.
-            PracticeReads.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
-            rehearsal.close();
-        });
+    private void practise() {
+        PracticeReads.beforeFirstRead();
+        // A real read would connect to the servers of a dataset that may never be used.
+        if (peers.isRegionSmall()) {
+            control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> PracticeReads.read(raw(name), List.of(new byte[1])));
+        }
     }
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */
@@ -216,14 +214,14 @@ public final class TarnClient implements AutoCloseable {
 
     /**
      * Connects to the dataset's servers in this region, so that no read has to. It completes once all have answered or failed to,
-     * and after 5 s at the latest. Without it the first read starts the same work. Fails with NOT_FOUND if there is no such dataset.
+     * and the process's practice reads are over, or else after 5 s at the latest. Without it the first read starts the same work. Fails with NOT_FOUND if there is no such dataset.
      */
     public CompletableFuture<Void> prepare(String dataset) {
         CompletableFuture<Void> prepared = lifetime.bound(new CompletableFuture<>());
         long deadlineMs = loop.nowMs() + PREPARE_MS;
         var unused = control.syncFor(dataset, PREPARE_MS)
                 .thenCompose(state -> {
-                    CompletableFuture<Void> connected = router.connect(router.require(dataset));
+                    CompletableFuture<Void> connected = CompletableFuture.allOf(router.connect(router.require(dataset)), PracticeReads.hurry());
                     loop.schedule(Math.max(0, deadlineMs - loop.nowMs()), () -> prepared.complete(null));
                     return connected;
                 })

@@ -80,7 +80,7 @@ public abstract class Subcommand implements Callable<Integer> {
     }
 
     protected final TarnClient connect() {
-        return TarnClient.connect(cluster(), region());
+        return TarnClient.connectWithoutPractice(cluster(), region());
     }
 
     protected final boolean json() {

@@ -9,7 +9,7 @@ import java.lang.reflect.Proxy;
 
 /** What {@code tarn-reader} has in place of the log, since that jar leaves Kafka out. */
 public final class NoLog {
-    private static final Log INSTANCE = (Log)
+    public static final Log INSTANCE = (Log)
             Proxy.newProxyInstance(NoLog.class.getClassLoader(), new Class<?>[] {Log.class}, (log, method, args) -> {
                 if (method.getName().equals("close")) {
                     return null;

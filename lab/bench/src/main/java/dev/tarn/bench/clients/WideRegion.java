@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class WideRegion {
     static final int COPIES = 3;
     private static final int PARTITIONS_PER_SERVER = 5;
-    private static final int SCATTERED_WAYS = 8;
+    private static final int SCATTERED_WAYS = 6;
 
     final int servers;
     /** In each way, each zone's servers in an order of its own. Those at the same place hold the same partitions. */
