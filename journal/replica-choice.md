@@ -85,3 +85,14 @@ The trial was repeated on a quiet host (`trials/reads/valkey-stays.patch`), for 
 Through a reload at 520,000, Tarn's rule failed with 16 ms. The trial without it was void.
 
 This helps only clients that send a slice thousands of gets a second. In a region of 1,500 servers, few do.
+
+## A cover for any placement
+
+**The problem.** The first cover gave each partition in turn to the replica that had the most keys so far. That is exact for slices. On 150 [scattered](scattered-placement.md) servers it took 50.6 calls for 100 keys, where slices take 43.
+
+`Cover` is the weighted greedy cover: the server with the most open partitions for its cost takes them. It needs under 39 calls there (`WideReadsTest`). Planning, with the ranks, was 4% of the client's CPU in one profile on 501 servers.
+
+**A plain greedy cover is uneven in a small region.** If a read has 6 partitions on one server and 5 on the next, the first always wins, though any two servers would do. With 50 clients that overloaded four servers with the same keys,
+the answered share fell to 65 to 80% in a fifth of the seconds. So the first choice, which decides the others there, goes to the cheapest server that is within 30% of the best. One such second in 30 is left, where 0.5.0 had none, and its cause is unknown.
+
+Costs come from calls in flight, lateness and [reported waits](hedging.md). Keeping each client to a fixed third of the servers was not built: it gained 3% in the prototype, and on a scattered placement it would cost a fifth more calls.

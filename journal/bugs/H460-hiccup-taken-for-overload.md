@@ -67,8 +67,12 @@ A server now leads nothing while it reports that it is warming, if another repli
 `tarn bench clients restarts --regions 1` at 3,300 reads a second, on seven cores of a busy machine, failed 55 reads before and none after. That is one run each, and earlier runs without the fix have also had none.
 With three regions it failed 861 before, and was not run again.
 
-## Still open
+## Reads went to the cold server
 
-`ManyClientsTest.aQueueThatDrainsByItselfFailsNoRead` is expected to fail. Two servers at 72% of their capacity are ten times as slow for 50 ms, and 148 reads with a timeout of 100 ms fail.
-Those servers set no cutoff, and a rule against cutoffs for a shrinking queue changed nothing. Clients hold reads back from a late server, in case an overload is beginning, or send them to the cold one.
-The reads then arrive with too little time left. Sending them sooner would undo part of the cure for [H461](H461-first-half-second-of-an-overload.md), and was not tried.
+`ManyClientsTest.aQueueThatDrainsByItselfFailsNoRead` has two servers at 72% of their capacity be ten times as slow for 50 ms. It failed 148 reads, 88 with the servers' new queue, and 67 with [the new hedges](../hedging.md) too.
+Once both servers were 20 ms behind, every client turned to the cold one, which could take a fourteenth of the load.
+
+A read now waits out a stall of up to about 50 ms before it tries a warming server. With 40 ms one read still failed, and 50 to 60 failed none. With 80 ms, or never, the longer slowdown of the test before it
+failed 1,300, since the cold server's help keeps that one from becoming an overload. So the range is narrow, and was found on these two tests.
+
+A client now also [practises faults](../client-practice.md).

@@ -14,8 +14,8 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -67,9 +67,11 @@ final class PracticeReads implements Transport {
     private static volatile @Nullable CompletableFuture<Void> ended;
 
     private final PracticeServer server = new PracticeServer(PracticeReads::answer);
-    private final ClusterConfig cluster = new ClusterConfig(NAME, List.of(new NodeConfig(NAME, Role.SERVER, NAME, NAME, "127.0.0.1", "127.0.0.1", 1, NAME)));
+    private final ClusterConfig cluster = new ClusterConfig(
+            NAME, List.of(new NodeConfig(NAME, Role.SERVER, NAME, NAME, "127.0.0.1", "127.0.0.1", 1, NAME)));
     private final NettyTransport sockets = new NettyTransport(cluster, 1);
-    private final NettyLanes lanes = new NettyLanes(sockets, 1, name -> name.equals("0") ? server.deadAddress() : server.address());
+    private final NettyLanes lanes =
+            new NettyLanes(sockets, 1, name -> name.equals("0") ? server.deadAddress() : server.address());
     private final Loop loop = sockets.loop();
     private final StateRelay feed = new StateRelay(loop, state(0));
     final TarnClient client = TarnClient.start(cluster, NAME, loop, this, lanes.lanes(), NoLog.INSTANCE, new Random(1));
@@ -132,13 +134,15 @@ final class PracticeReads implements Transport {
         }
         var unused = client.raw(NAME)
                 .getViewsAsync(KEYS.subList(done % KEYS.size(), KEYS.size()), options())
-                .handleAsync((views, failure) -> {
-                    if (failure == null) {
-                        views.close();
-                    }
-                    readOn(done + 1);
-                    return true;
-                }, loop);
+                .handleAsync(
+                        (views, failure) -> {
+                            if (failure == null) {
+                                views.close();
+                            }
+                            readOn(done + 1);
+                            return true;
+                        },
+                        loop);
     }
 
     private void end() {
@@ -156,15 +160,29 @@ final class PracticeReads implements Transport {
         ClusterState.Builder state = ControlFold.EMPTY.toBuilder().setNextOffset(1L + number);
         RegionPlacement.Builder placed = RegionPlacement.newBuilder();
         for (int i = 0; i < SERVERS; i++) {
-            Servers.put(state, "" + i, Server.newBuilder().setName("" + i).setAddress("" + i).setRegion(NAME).setUp(i > 0 || number % 2 == 1).setWarming(i == 1 && number % 4 == 3).build());
-            placed.addPartitions(Placement.newBuilder().addAllReplicas(IntStream.range(i, i + 3).mapToObj(replica -> "" + replica % SERVERS).toList()));
+            Servers.put(
+                    state,
+                    "" + i,
+                    Server.newBuilder()
+                            .setName("" + i)
+                            .setAddress("" + i)
+                            .setRegion(NAME)
+                            .setUp(i > 0 || number % 2 == 1)
+                            .setWarming(i == 1 && number % 4 == 3)
+                            .build());
+            placed.addPartitions(Placement.newBuilder()
+                    .addAllReplicas(IntStream.range(i, i + 3)
+                            .mapToObj(replica -> "" + replica % SERVERS)
+                            .toList()));
         }
         Dataset.Builder dataset = Dataset.newBuilder()
                 .setId(1)
                 .setSpec(DatasetSpec.newBuilder().setName(NAME).setPartitions(SERVERS))
                 .addVersions(Version.newBuilder().setNumber(1))
                 .putPlacements(NAME, placed.build());
-        return state.putRegions(NAME, Region.newBuilder().setTerm(1).build()).putDatasets(NAME, dataset.build()).build();
+        return state.putRegions(NAME, Region.newBuilder().setTerm(1).build())
+                .putDatasets(NAME, dataset.build())
+                .build();
     }
 
     private static void answer(ByteBuf get, ByteBuf out) {
@@ -176,15 +194,23 @@ final class PracticeReads implements Transport {
             EntryLayout.BASE.write(entry, 0, KEYS.get(request.keyLength(key) - 1), VALUE);
             return entry;
         });
-        ReplyCodec.writeHeader(out, request.version(), 0, entries.length, Arrays.stream(entries).mapToInt(entry -> entry.length).sum());
+        ReplyCodec.writeHeader(
+                out,
+                request.version(),
+                0,
+                entries.length,
+                Arrays.stream(entries).mapToInt(entry -> entry.length).sum());
         Arrays.stream(entries).forEach(out::writeBytes);
-        Arrays.stream(entries).forEach(entry -> ReplyCodec.writeEntryHead(out, entry.length, EntryLayout.BASE.headerBytes(), 0));
+        Arrays.stream(entries)
+                .forEach(entry -> ReplyCodec.writeEntryHead(out, entry.length, EntryLayout.BASE.headerBytes(), 0));
         ReplyCodec.writeTrailer(out, 0, entries.length % 8 == 0 ? new ServerLoad(0, false, 500, 0, 0) : null);
     }
 
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
-        return call.hasSyncState() ? feed.answer(call.getSyncState()) : CompletableFuture.completedFuture(Reply.getDefaultInstance());
+        return call.hasSyncState()
+                ? feed.answer(call.getSyncState())
+                : CompletableFuture.completedFuture(Reply.getDefaultInstance());
     }
 
     @Override

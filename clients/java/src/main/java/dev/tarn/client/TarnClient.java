@@ -106,18 +106,20 @@ public final class TarnClient implements AutoCloseable {
     /** With so many network threads. One is cheapest for each read, while it keeps up. */
     public static TarnClient connect(ClusterConfig cluster, String region, int threads) {
         TarnClient client = awaitConnected(start(cluster, region, threads));
- client.practise();
- return client;
- }
+        client.practise();
+        return client;
+    }
 
- /** For a command, which the practice reads would only delay. */
- @Internal
- public static TarnClient connectWithoutPractice(ClusterConfig cluster, String region) {
- return awaitConnected(start(cluster, region));
- }
+    /** For a command, which the practice reads would only delay. */
+    @Internal
+    public static TarnClient connectWithoutPractice(ClusterConfig cluster, String region) {
+        return awaitConnected(start(cluster, region));
+    }
 
- private static TarnClient awaitConnected(TarnClient client) {
- try { return await(client.connected()); } catch (TarnException e) {
+    private static TarnClient awaitConnected(TarnClient client) {
+        try {
+            return await(client.connected());
+        } catch (TarnException e) {
             client.close();
             throw e;
         }
@@ -127,7 +129,9 @@ public final class TarnClient implements AutoCloseable {
         PracticeReads.beforeFirstRead();
         // A real read would connect to the servers of a dataset that may never be used.
         if (peers.isRegionSmall()) {
-            control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> PracticeReads.read(raw(name), List.of(new byte[1])));
+            control.state().getDatasetsMap().keySet().stream()
+                    .findAny()
+                    .ifPresent(name -> PracticeReads.read(raw(name), List.of(new byte[1])));
         }
     }
 
@@ -221,7 +225,8 @@ public final class TarnClient implements AutoCloseable {
         long deadlineMs = loop.nowMs() + PREPARE_MS;
         var unused = control.syncFor(dataset, PREPARE_MS)
                 .thenCompose(state -> {
-                    CompletableFuture<Void> connected = CompletableFuture.allOf(router.connect(router.require(dataset)), PracticeReads.hurry());
+                    CompletableFuture<Void> connected =
+                            CompletableFuture.allOf(router.connect(router.require(dataset)), PracticeReads.hurry());
                     loop.schedule(Math.max(0, deadlineMs - loop.nowMs()), () -> prepared.complete(null));
                     return connected;
                 })

@@ -102,7 +102,7 @@ public final class PracticeServer implements AutoCloseable {
         ByteBuf out = Unpooled.buffer();
         if (turn == 70) {
             Frames.writeCall(out, id, Frames.toReply(new ShedException("This is only practice", 1, false)));
-} else {
+        } else {
             int start = Frames.begin(out, Frames.GET, id);
             answers.accept(get, out);
             Frames.end(out, start);

@@ -64,8 +64,9 @@ final class WideRegion {
         for (int left = keys.size(); left > 0; ) {
             int best = Collections.max(
                     candidates,
-                    Comparator.comparingInt(server -> keysOf.get(server).size()));
-            List<Integer> taken = List.copyOf(keysOf.get(best));
+                    Comparator.comparingInt(
+                            server -> keysOf.getOrDefault(server, List.of()).size()));
+            List<Integer> taken = List.copyOf(keysOf.getOrDefault(best, List.of()));
             taken.forEach(key -> chosen[key] = best);
             keysOf.values().forEach(open -> open.removeAll(taken));
             left -= taken.size();
