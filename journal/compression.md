@@ -99,7 +99,28 @@ The leader assigns the offsets, so there is no race with a trim, no lease and no
 
 A put that can't be restored is never skipped: the cursor fails as it does for a truncated log. A put is padded to a quarter of its packed size, since fetches and budgets count the log's bytes.
 
-**Found on the way.** zstd-jni won't close a dictionary that a kept context still has, so the first version leaked its tables. An end-to-end test's log showed that.
+In `tarn bench bulk --only busy`, a follower wrote 38 MB/s with these records and 152 with random ones, which is a quarter. [busy-log.md](busy-log.md) has the leader's cost.
+
+**Found on the way.** A reviewer found [S1700](bugs/S1700-span-goes-on-after-a-failure.md). zstd-jni won't close a dictionary that a kept context still has, so the first version leaked its tables. An end-to-end test's log showed that.
 The simulated user's new long puts shifted its seeds, which showed three flaws of the tests themselves, listed in [changed-fault-tests.md](changed-fault-tests.md).
 
+**Not tested.** No run has checked spans through kills of real log nodes and a rebuild from the log. The simulation draws those, but shares only `dev.tarn.log.span` with the log node, and not `SpanBatches`.
+
 **Left to try.** Level 5 would save another 11% for 85 µs a put. A server could keep its own spans in the stream store, but a reader needs one value alone, so replies would need a dictionary for each client.
+
+## Pushes by default
+
+A push is compressed if its first 8 MiB average 4 KiB and shrink to half. A few of the values stand in for the dictionary, so a push that stays plain pays for no training.
+These are µs of CPU for a key of 15 KB, from `tarn bench dense --cores 2 --gigabytes 1.5 --tls --steps updates`, one run each on a crowded machine.
+
+| `--values` | Keys/s answered | From the disk | Server's network threads | Its stream's threads | Server in all | Clients |
+|---|--:|--:|--:|--:|--:|--:|
+| `plain_features` | 19,800 | 42% | 23.2 | 2.7 | 36.2 | 38.1 |
+| `features` | 16,200 of 20,000 | 34% | 8.2 | 11.5 | 28.5 | 56.9 |
+
+So compression moves about 15 µs a key from the server to 19 at the client, and takes a quarter of the disk. The main job counts the server's cores, and bytes are most of the bill, so it is on.
+The second run's clients ran out of their two cores, which they shared with the log, so neither row says anything of the tail. The stream's threads pay for unpacking and packing each put, about 120 µs.
+They unpack it a second time to check it, which could go.
+
+**The limit of 4 KiB is calculated, not measured.** Unpacking 1 KB takes 2 to 3 µs, which is several times what a server spends on such a key. `tarn bench savings compression` compares 1, 4 and 15 KB from memory, but its one run was overloaded and void.
+Projections and scores were not measured again.

@@ -172,3 +172,7 @@ One run each, on shared cores.
 | The same in memory, with a wait before the `verify` | 3.3 ms | 28 ms | All 25 million. **Lag reached 8.6 s** |
 | 22 million keys, and a `verify` under a limit of 2,048 MiB | 5.4 ms | 59 ms | 1,881 MiB before it, and 1,898 in it |
 | A restart during a push of 4.5 GB | 0.2 ms | 26 ms | It served after 3.2 s, and had read 86 MB |
+
+## Next
+
+`tarn bench dense` now takes `--tls` and `--values features`, and its `many_keys` step streams into 150 partitions. Neither the tail with those options nor the start with 40 million keys has been measured at full size.

@@ -196,7 +196,9 @@ final class UserVersions {
     private boolean checkpointMayPass(CompletableFuture<?> begun) {
         Set<Long> earlier = checkpoints();
         world.scheduler.await(RandomUser.PATIENCE_MS, "The user's begin", begun.handle((_, _) -> true));
-        return !earlier.containsAll(checkpoints());
+        return !earlier.containsAll(checkpoints())
+                && begun.isCompletedExceptionally()
+                && String.valueOf(begun.exceptionNow().getMessage()).contains("The cut was taken before");
     }
 
     private Set<Long> checkpoints() {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>at its length, or after a minute without a record;
  *   <li>at an offset or an epoch that doesn't continue it, as after a failed append or another leader;
+ *   <li>at any failure to tag a put;
  *   <li>at an erasure or a cut's heartbeat, so that a trim to there leaves no earlier record.
  * </ul>
  */
@@ -41,7 +42,7 @@ public final class SpanWriter {
     /** If so many puts have shrunk by less than an eighth, the span's others aren't tried. */
     private static final int TRIES = 4;
 
-    /** @param smallestValue a smaller one would save too few bytes for its CPU time */
+    /** In bytes. A value below the smallest would save too little for its CPU time. */
     public record Sizes(int smallestValue, int dictionary, int span) {
         public static final Sizes DEFAULT = new Sizes(2 << 10, 72 << 10, SpanStart.LONGEST_BYTES);
 
@@ -81,13 +82,20 @@ public final class SpanWriter {
             span = new Span(epoch, offset);
             spans.put(partition, span);
         }
-        byte[] tagged = put == null ? null : span.tag(put, offset);
-        if (tagged == null && offset == span.start) {
-            // Readers know a span by the tag of its first record.
-            end(partition);
+        boolean isSound = false;
+        try {
+            byte[] tagged = put == null ? null : span.tag(put, offset);
+            span.pass(tagged == null ? record.remaining() : tagged.length);
+            isSound = true;
+            return tagged;
+        } catch (TarnException skippedByReplicas) {
+            return null;
+        } finally {
+            if (!isSound) {
+                // It may have counted a part that the log won't have.
+                end(partition);
+            }
         }
-        span.pass(tagged == null ? record.remaining() : tagged.length);
-        return tagged;
     }
 
     /** No later record of the partition will need an earlier one. */
@@ -164,7 +172,7 @@ public final class SpanWriter {
         }
 
         synchronized boolean continuesAt(int epoch, long offset) {
-            return epoch == this.epoch && offset == nextOffset && length < sizes.span;
+            return !isClosed && epoch == this.epoch && offset == nextOffset && length < sizes.span;
         }
 
         synchronized boolean pays() {
@@ -182,11 +190,7 @@ public final class SpanWriter {
             }
             byte[] value = put.getPut().toByteArray();
             int distance = Math.toIntExact(offset - start);
-            try {
-                return dictionary == null ? addPart(put, value, distance) : shrink(dictionary, put, value, distance);
-            } catch (TarnException skippedByReplicas) {
-                return null;
-            }
+            return dictionary == null ? addPart(put, value, distance) : shrink(dictionary, put, value, distance);
         }
 
         private byte[] addPart(StreamRecord put, byte[] value, int distance) {

@@ -131,6 +131,19 @@ class SpansTest {
         assertThatThrownBy(() -> open(9).next().join()).hasMessageContaining("has changed");
     }
 
+    /** S1700. A put that can't be unpacked stands in for any failure. */
+    @Test
+    void aFailureWhileTaggingEndsTheSpan() {
+        appendPuts(3);
+        byte[] zeros = PackedValues.tryPack(new byte[4000]).orElseThrow();
+        zeros[25] ^= -1;
+        append(packedPut(zeros));
+        appendPuts(10);
+        trim(4);
+        assertThat(start).isEqualTo(4);
+        assertReadsFrom(4);
+    }
+
     private void appendPuts(int count) {
         for (int i = 0; i < count; i++) {
             append(put(15_000));

@@ -97,6 +97,10 @@ public final class PackedValues {
                 throw malformed();
             }
         } catch (ZstdException e) {
+            if (e.getErrorCode() == Zstd.errMemoryAllocation()) {
+                // Replicas skip what is corrupt.
+                throw new OutOfMemoryError("zstd has no memory to unpack a value");
+            }
             throw new TarnException(ErrorCode.CORRUPT, "A compressed value is malformed", e);
         }
         return value;

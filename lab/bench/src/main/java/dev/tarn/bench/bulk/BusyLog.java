@@ -118,7 +118,7 @@ final class BusyLog {
             }
             double writtenMb = ProcStatus.writtenMb(farthest);
             Stopwatch step = Stopwatch.createStarted();
-            var _ = Poll.until(STEP, hasEnded::getAsBoolean);
+            var _ = Poll.until(STEP, hasEnded);
             Histogram millis = stream.takeMillis();
             all.add(millis);
             steps.add(String.format(

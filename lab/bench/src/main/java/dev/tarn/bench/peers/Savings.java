@@ -104,7 +104,7 @@ public final class Savings {
 
     private void compression() {
         for (int kb : List.of(15, 4, 1)) {
-            Workload quiet = workload(300_000 / kb, kb * 1024, 10, 20_000, 0, "features = true");
+            Workload quiet = workload(100_000 / kb, kb * 1024, 10, 8_000, 0, "features = true");
             try (TarnTarget plain = connect("plain" + kb);
                     TarnTarget zstd = connect("zstd" + kb)) {
                 fill(plain, quiet, Compression.NEVER);
