@@ -48,4 +48,4 @@ A feed of files has caught up when it has finished its highest run in the new ge
 
 ## What it leaves
 
-A dataset that is made anew from a backup has had no later message, so there the feeds simply lag. Two feeds have no order between them, with or without a restore. A restore by release 0.5.0's command, in format 5, behaves as that release did.
+A dataset that is made anew from a backup doesn't wait. That was first taken for a feed that simply lags, but it is a loss, [S1701](bugs/S1701-resent-messages-in-a-dataset-made-anew.md). Two feeds have no order between them, with or without a restore. A restore by release 0.5.0's command, in format 5, behaves as that release did.

@@ -27,6 +27,6 @@ That is neither a loss nor a wrong answer, for three reasons.
 2. Each key that is written gets the value that the caller sent for it, in its connection's order. A batch of writes is not atomic in any interface, so a failed call may have saved a part.
 3. The refusal says that "this command" was not carried out, which holds. The manual tells the caller to take the call's outcome as unknown.
 
-Nothing could end it short of dropping cluster mode, since the tagged part is byte for byte a correct call and may be answered before the other arrives. The argument is a model's, and no second one has reviewed it.
+Nothing could end it short of dropping cluster mode, since the tagged part is byte for byte a correct call and may be answered before the other arrives. The argument is a model's, and [a second one](../review-of-the-read-path.md#two-arguments) agreed.
 
 **Tests.** `RedisTest.thatPortTakesOnlyKeysWithTarnsTag`, and `RedisClientsIT.andADeleteOfRedisPysClusterClient`, which was an expected failure. `trials/bugs/glide_mget_of_tagged_keys.py` runs GLIDE through swaps.

@@ -3,6 +3,7 @@ package dev.tarn.protocol.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.EndResends;
@@ -101,6 +102,19 @@ class ResendRulesTest {
         assertThat(awaited()).containsExactly(0, 1);
         put(1, feed -> feed.setRun(feed.getRun().toBuilder().setGeneration(1)), false);
         assertThat(awaited()).containsExactly(0);
+    }
+
+    @Test
+    @KnownBug(value = "S1701", failsWith = "closed until the backup's feed has caught up")
+    void aDatasetThatWasMadeAnewAwaitsTheBackupsFeeds() {
+        tarn.edit("a", dataset -> dataset.clearFeeds());
+
+        restore(false, TOPIC);
+
+        assertThat(tarn.dataset("a").getFeedsList()).extracting(Feed::getName).containsExactly("group");
+        assertThat(ResendRules.refusesWrites(tarn.dataset("a")))
+                .as("closed until the backup's feed has caught up")
+                .isTrue();
     }
 
     private static Feed files(long run) {
