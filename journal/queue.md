@@ -63,7 +63,16 @@ cold code is one suspect, and the false jumps above are another. Neither was iso
 
 A quiet get waits for the turn under way, which with refusals and a rest is up to 2.5 ms. The live threads also take a tenth of a full core, in slices of 3.5 ms. Shorter turns were not tried.
 
-CALM
+## The calm path
+
+A calm get pays for one comparison, and every 32nd for a copy, a second parse and a turn. [Alone](trials/QueueCalmCost.java), with 100 keys, that is 25 to 35 ns of CPU a get once compiled, in five rounds.
+Answering such a get takes about 100 µs. **The cost in a real server is not measured.** A pair of ladders with and without the queue ran at a load average of 300, and every trial was void.
+Near the capacity far more than one get in 32 is queued, and replies share fewer writes, which may be part of the loud dataset's loss above.
+
+## Readers that arrive with their sessions
+
+`tarn bench clients arrivals --peak 1000 --server-cores 1` ran once, on five cores of that crowded machine, which shows only that it works. No read failed in the swap. In the rollback 43 of 2,696 visitors' reads did,
+33 of them because no replica caught up with the session within 100 ms. `kill`, and `overload` and `faults` with TLS and 15 KB, have not been run with the queue. Nor have the cases of H450 and H1400.
 
 ## Size
 
