@@ -44,6 +44,9 @@ servers ended with 18.8 neighbours. I did not find out why.
 **A replaced server must get its blocks back,** or the placement decays into a random one with a poll for each partition. A server used to give up first those partitions whose other servers it shared
 least with, among its first 64. After one of 150 servers was lost and came back, it had 65 to 95 neighbours in place of 16. Now a server first gives up the partitions whose set of servers is rarest on it. That left 26 to 40, and with six ways 12 to 24.
 
+On 3 × 1,500 real servers, a read took 82 messages in place of 91, and 90% of a lost tenth's rebuilds had ended after 52 s in place of 60. Those are single runs of builds that differ in much else.
+The active controller's loop took 20% of a core in place of 42. It now looks up each replica's report once for a plan, and no longer plans whenever any one server has calmed down.
+
 ## The feed
 
 A follower has one poll for each server that leads any of its partitions. These runs have 24 one-core servers on four shared cores, 192 partitions, and 2,400 updates of 1 KB a second. The JVMs were under a minute old.
@@ -65,10 +68,18 @@ some servers with one and some with three, so leads are now passed along chains.
 
 ## A lost server
 
-LOST
+`trials/scatter/shares.py` counts the keys that eight real clients read from 12 servers, which share five cores. In its one run, the busiest server had 1.05 times the mean. With that one dead, the busiest had 1.23 times,
+and the dead one's zone 0.8 to 0.9. That suggests 85% of the peak, where slices have 67% by arithmetic. A batch then took 4.9 messages in place of 4.1.
+
+`bench clients lost-server` had never ended, because plain keys cost its generator as much as the servers. It now scores embeddings of 14 KB: a key costs a server 10.5 µs and the generator 4.5, whose cores are a quarter busy at the peak.
+It also restarted the dead server between trials, at 35 s each, and now pauses the controllers instead. Its first run on 32 cores held 801,000 keys a second, with a client that had no greedy cover and sent 6 messages a read.
+My time limit ended that run just after the kill.
+
 
 ## What is left
 
 - Regions of 6 to 11 servers keep slices, and so [H155](bugs/H155-slices-cost-copies-in-small-regions.md). Two ways would give the three pairs that its entry describes, but the main job's figures rest on those regions, and were not measured with them.
 - Three dead servers in three zones are six times as likely to leave a partition to other regions: by arithmetic, 0.24% against 0.04% on 150 servers.
+- A growing dataset's new partitions are scattered even if its old ones lie in slices.
+- With four or five zones, a small region sends more messages than the table says.
 - Until a lost server is replaced, its partitions are strays on many others, and each adds polls.

@@ -18,4 +18,8 @@ threads got under two fifths of a server's quarter of a core. A leader's lag hol
 cuts the budgets, rests the spare threads, keeps the replica with its source, and no longer counts as a stall of the log. A follower judges its leader by the leader's own figure. A serving replica uses only live threads.
 [The entry on rebuilds](../rebuilds.md#the-live-stream-first) has the runs.
 
-**Tests.** `LiveFirstTest`, and `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt`, which CI skips. That longer run has not been repeated.
+**Tests.** `LiveFirstTest`, and `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt`, which CI skips. Its command ran once after the fix, at `--rate .62` on five cores that other tests shared, with a load average of 309.
+Fresh held in all 153,785 steady reads, so its assertions passed. But single replicas of healthy regions still lagged by up to 13.2 s for some seconds, and clients read others. One read and three writes ended late.
+
+**What is left.** Most of those replicas had left a stale leader to copy from a peer that was itself 4 to 7 s behind, and that took up to 3 s to answer. [`no-stale-donor.patch`](../trials/no-stale-donor.patch) sends them to the log.
+It compiles, and has not been run. Try it in the simulation and then in this command.
