@@ -50,5 +50,8 @@ The run on real machines has not been repeated.
 
 ## Left
 
+- **Kills and rolling restarts have not been measured on real processes with these rules.** The one run on a quiet machine passed our own time limit, and its output was lost. [A trial](trials/client-slow-calls.patch) logs each slow call by server and cause.
+  On five cores it showed only [the clients' own work at a kill](client-practice.md), and next to nothing 2 to 3 s later. That was at a fifth of the rate, so the cause of the slow reads there is still unknown.
+- **The code did not shrink.** Routing, overload and recovery had 3,581 lines and 103 numeric constants, and have 3,856 and 115. The cover is about half of the new lines. What the states had said is still needed, as times and ranks.
 - A lone reader of servers that each lose a fifth of its calls failed one read in 75 runs of 2,000, where 0.5.0 failed none in 50. Hedges cost more now, and a lost call that can't be hedged waits for 2 s. TCP loses no single calls.
 - The usual time is kept by region. A dataset on disk and one in memory share it.

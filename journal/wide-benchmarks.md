@@ -49,6 +49,29 @@ Reads now fall due evenly, and are still timed from then.
 Caches that go cold between reads are the next guess, and it is untested. The shared cost lowers the ratio, which was 2.1 in the prototype, and like runs gave 1.35 to 1.65. So judge a change
 by several runs, and by the difference from C too. With one thread the calm median is already 4 ms on this machine, so the stalled p99 can't pass under 4 ms by hedging alone.
 
+## After the new hedge and the cover
+
+`clients wide --servers 501 --seconds 10`, on 32 cores. The new client has [the hedge](hedging.md), [the cover](replica-choice.md#a-cover-for-any-placement) and the lean TLS path, so the CPU figures show them together.
+The old one ran alone. The three new variants ran side by side on eight cores each, which was a mistake: in two of three runs the host withheld about 100 CPU-seconds or more, and those runs say nothing of the tail.
+
+| Client | Java over C, by run | Calm p99, ms | Stalled p99, ms |
+|---|---|---|---|
+| Before, on slices | 1.54, 1.39, 1.37 | 8.0, 10.3, 6.1 | 15.7, 14.5, 12.9 |
+| New, on slices | 1.36, 1.35, 1.41 | 17.0, 15.6, **4.2** | 22.4, 16.4, **5.7** |
+| New, scattered | 1.38, 1.40, 1.30 | 17.5, 17.4, **3.7** | 20.1, 16.8, **5.1** |
+| That, with four threads | 1.89, 1.84, 1.62 | 42.0, 21.6, **4.5** | 21.3, 20.2, **5.2** |
+
+In the one undisturbed run, stalls added 1.5 ms to the p99, where they had added 4 to 8. On five shared cores, one run each on slices gave 10.3 ms before and 6.6 after, the latter under a profiler.
+**No gain in CPU over C is shown on slices.** Scattering saves a sixth of the calls, and C saves them too. Four threads cost a quarter more, and gain nothing in the tail.
+
+What stands in the way of 4 ms is the calm median of 2.8 to 3.2, which is all CPU. One profile on slices, at 35 µs a key, gave these shares of the process:
+
+| Sending, in the kernel | Receiving there | BoringSSL | Copying replies to the heap, and their checksums | Planning | Handing calls to their connections | The collector | The benchmark's driver and check |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 21% | 12% | 13% | 7% | 4% | 6% | 3% | 8% |
+
+The next steps are to write a call that is made on its connection's thread at once, without the outbox and a task, and to keep the connection in the `Peer` in place of looking up its address. By the profile they are worth about 5%, which would be 1.25 times C.
+
 ## Faults
 
 Rates, timeouts and limits are unchanged. The generator warms up at the test's rate, but meets no fault first, since the cost of a client's first closed connection is the product's.

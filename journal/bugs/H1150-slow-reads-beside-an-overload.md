@@ -39,3 +39,8 @@ A late generator remains the likely cause of the earlier failures, and is unprov
 
 [Datasets now take turns](../queue.md). On cores of their own, no quiet read failed beside three and ten times the peak, and p99 was 5.1 and 6.9 ms. This bug stays open for that miss, and for these scenarios:
 their four servers share one core, so a get also waits for three other processes' slices, which no queue in a process can shorten.
+
+## The client's half
+
+Other prefixes' reads share a thread and its connections with the hot one's, in order of arrival. [A trial](../trials/limited-prefix-lane.patch) sends the reads of a prefix that a server has limited through the lane for large reads.
+One run of `hot-prefix --short` with it and one without were on a machine far too busy to tell: in both, other prefixes were about as slow as another dataset. It was not kept. Run the full scenario both ways on eight quiet cores.
