@@ -124,3 +124,5 @@ They unpack it a second time to check it, which could go.
 
 **The limit of 4 KiB is calculated, not measured.** Unpacking 1 KB takes 2 to 3 µs, which is several times what a server spends on such a key. `tarn bench savings compression` compares 1, 4 and 15 KB from memory, but its one run was overloaded and void.
 Projections and scores were not measured again.
+
+Spark's sampling tasks first returned up to 8 MiB each. With sampling on by default, `SparkWriteIT` failed: a result of over 1 MiB goes through the block manager, and that fetch failed there. A task now returns 896 KiB at most.

@@ -24,6 +24,7 @@ public final class Sample implements Serializable {
     private static final int PAYING_VALUE_BYTES = 4 << 10;
 
     private static final int TRIED_ONE_IN = 4;
+    private static final int SERIALIZED_OVERHEAD_BYTES = 32;
 
     private final ArrayList<byte[]> values = new ArrayList<>();
 
@@ -31,6 +32,9 @@ public final class Sample implements Serializable {
     private final ArrayList<byte @Nullable []> keys = new ArrayList<>();
 
     private int bytes;
+
+    /** Of values that were added, and then {@linkplain #thinned left out}. */
+    private long droppedBytes;
 
     /** In a dataset with erasures the value is not used, since it may be an erased key's. */
     public boolean add(byte[] value) {
@@ -53,7 +57,23 @@ public final class Sample implements Serializable {
         for (int i = 0; i < other.values.size(); i++) {
             add(other.keys.get(i), other.values.get(i));
         }
-        return !isFull();
+        droppedBytes += other.droppedBytes;
+        return !isFull() && bytes + droppedBytes < MAX_BYTES;
+    }
+
+    /** Its first values, which take about so much with their keys when serialized. It still tells how large the push is. */
+    public synchronized Sample thinned(int mostBytes) {
+        Sample thin = new Sample();
+        long taken = 0;
+        for (int i = 0; i < values.size(); i++) {
+            byte[] key = keys.get(i);
+            taken += values.get(i).length + (key == null ? 0 : key.length) + SERIALIZED_OVERHEAD_BYTES;
+            if (taken <= mostBytes) {
+                thin.add(key, values.get(i));
+            }
+        }
+        thin.droppedBytes = droppedBytes + bytes - thin.bytes;
+        return thin;
     }
 
     private boolean isFull() {
@@ -62,12 +82,12 @@ public final class Sample implements Serializable {
 
     /** See {@link Compression#WHERE_IT_PAYS}. Some of the values stand in for a dictionary, since training takes a second. */
     synchronized boolean pays() {
-        if (bytes < MAX_BYTES || bytes / values.size() < PAYING_VALUE_BYTES) {
+        if (bytes + droppedBytes < MAX_BYTES || values.isEmpty() || bytes / values.size() < PAYING_VALUE_BYTES) {
             return false;
         }
         ByteString earlier = ByteString.copyFrom(new byte[1]);
         int first = 0;
-        while (earlier.size() < MAX_DICTIONARY_BYTES) {
+        while (earlier.size() < MAX_DICTIONARY_BYTES && first < values.size() / 2) {
             earlier = earlier.concat(ByteString.copyFrom(values.get(first++)));
         }
         Coding trial = Coding.zstd(earlier);

@@ -31,5 +31,9 @@ class SampleTest {
             sample.add(value);
         });
         assertThat(sample.pays()).isEqualTo(pays);
+
+        Sample gathered = new Sample();
+        gathered.addAll(sample.thinned(896 << 10));
+        assertThat(gathered.pays()).as("from a task of Spark").isEqualTo(pays);
     }
 }

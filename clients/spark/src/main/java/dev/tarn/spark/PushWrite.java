@@ -33,6 +33,9 @@ record PushWrite(WriteOptions options) implements V1Write {
     /** Tasks that run at a time to fill the sample. Each may bring a whole one to the driver. */
     private static final int SAMPLING_TASKS = 4;
 
+    /** A result of over 1 MiB goes through Spark's block manager, which the driver may be unable to reach. */
+    private static final int SAMPLE_BYTES_OF_A_TASK = 896 << 10;
+
     private static final Duration SERVE_TIMEOUT = Duration.ofMinutes(5);
 
     @Override
@@ -137,7 +140,7 @@ record PushWrite(WriteOptions options) implements V1Write {
                 Row entry = task.next();
                 wantsMore = sample.add(RowEncoder.key(entry), RowEncoder.value(entry));
             }
-            return List.of(sample).iterator();
+            return List.of(sample.thinned(SAMPLE_BYTES_OF_A_TASK)).iterator();
         });
         Sample all = new Sample();
         boolean wantsMore = true;
