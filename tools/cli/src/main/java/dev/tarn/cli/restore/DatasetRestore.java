@@ -118,9 +118,17 @@ final class DatasetRestore {
     }
 
     private static String announcement(Dataset begun) {
-        return "The restore of " + begun.getSpec().getName()
-                + " has taken its cut: writes and patches from now on are kept."
-                + (ResendRules.isClosed(begun) ? " But " + ResendRules.explain(begun) + "." : "");
+        String kept = "The restore of " + begun.getSpec().getName()
+                + " has taken its cut: writes and patches from now on are kept.";
+        if (ResendRules.isClosed(begun)) {
+            return kept + " But " + ResendRules.explain(begun) + ".";
+        }
+        boolean hasFeeds = begun.getRestore().getFeedsList().stream()
+                .anyMatch(feed -> !feed.getName().isEmpty());
+        return hasFeeds
+                ? kept + " But a feed's messages since the backup land on top, so write or patch its keys only once it"
+                        + " has caught up."
+                : kept;
     }
 
     /** Returns the number of keys. */
