@@ -9,7 +9,7 @@ Servers answer for every version that they hold, so the work is in the client: n
 
 `BatchRead` and `RowReader` each work out what a key reads as. `LookupsAgreeTest` reads both on the same replica at the same instant, on the layers that
 the simulated users leave, and compares value and position. Random keys would never reach the one place where the two differ by design, a get's guess of the
-owning patch from 32 bits of a hash. So its keys are searched to clash. It found no difference.
+owning patch from 32 bits of a hash. So its keys are searched to clash. It found no difference in ten schedules.
 
 ## The ten meetings
 

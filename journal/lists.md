@@ -40,6 +40,12 @@ The last round's features bred about a hundred bugs where two met, so the rule w
 |---|--:|--:|--:|
 | 100 B, in memory | 42.6 | 45.6 | 123.5 |
 | The same, a tenth streamed | 44.0 | 46.9 | 108.8 |
+| 1 KB, from disk with no cache, CPU of all threads | 1,075 | 1,075 | 1,275 |
+
+So a list costs 1.0 to 1.07 times the get. A top 20 from memory costs 2.5 to 2.9 times, since the server must check and decode each row that a get only copies.
+
+**The plain get is no slower.** With `-DgetOnly=true`, the earlier `BatchRead` and `RequestCodec` ran beside the new ones on one core, three times: 50.9, 40.5 and 61.5 µs before, and 52.1, 40.3 and 60.4 after.
+The client's side wasn't measured. It gained a few tests for null in each read.
 
 Through each interface, on one region with one server and three shared cores, the median of one run in ms:
 
@@ -58,6 +64,14 @@ Through each interface, on one region with one server and three shared cores, th
 The columns ran from left to right in a young JVM, which favours the later ones. A prefix of 30,000 keys was refused in 1.6 ms. The command takes 1.4 to 1.6 s for each, which is its start.
 
 A top 20 sends 2.7 KB, and the list 31 KB. The directory of the million keys has 18.5 MB, and took 0.8 to 1.8 s to build.
+
+## How it was checked
+
+- `RankingSchedulesTest` lists through clients, embedded readers and single replicas, and judges each list by the oracle. Two planted faults failed it at the first seed: leaving out absent keys' positions, and leaving out the checkpoint's directory.
+  It found no fault in the product, and one in the model of rollbacks, which didn't know that a rollback that changes nothing is refused.
+- The request parser of 0.5.0, compiled from that release's source, refused all 21 shapes of a list as malformed. No whole server of that release was asked.
+- `lab/check/features.py --ranking` records lists and reads of kept versions. Its first run, cut short and on too few cores, had 10,999 listed rows and no wrong value. It showed that a refusal of a label, while no control state
+  was current, claimed that the dataset was missing.
 
 ## Not built
 
