@@ -505,3 +505,10 @@ The simulated user's puts became long, so that the log forms spans, and that shi
 | `UserFeed` | A message that was sent out of turn timed out, and a copy landed once its turn had come. It rightly counted, and the oracle didn't know it | Under faults it follows a message that is never sent. Without faults it is as before |
 | `StreamAudit` | Its bound allowed one key's entries for each record, and a copy of the ledger had several keys | It allows as much for each erased key |
 | `UserVersions` | It took a fresh cut for valid, though that has no pin. A checkpoint passed it while the controllers were away for 12 s | A refusal is excused only if a checkpoint began while the command ran |
+
+## With lists and kept versions
+
+| Test | The flaw | Now |
+|---|---|---|
+| `UserRollouts` | A new schedule rolled a group back to a version with `--keep-patches`, which gave exactly the served rows. Tarn refuses that, and the model expected a new version | That one refusal is accepted, and only if every member's rows would stay the same |
+| `features.py` | `pause_client` and `stutter` strike a Java recorder, which it doesn't have, so the script ended with an error | It leaves those two faults out. `run` still has them |
