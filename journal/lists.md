@@ -72,6 +72,9 @@ A top 20 sends 2.7 KB, and the list 31 KB. The directory of the million keys has
 - The request parser of 0.5.0, compiled from that release's source, refused all 21 shapes of a list as malformed. No whole server of that release was asked.
 - `lab/check/features.py --ranking` records lists and reads of kept versions. Its first run, cut short and on too few cores, had 10,999 listed rows and no wrong value. It showed that a refusal of a label, while no control state
   was current, claimed that the dataset was missing.
+- A second run had 41,037 listed rows and 3,090 answers of kept versions, through patches, erasures, growth, kills and a wipe of all servers. None was wrong, and the three new plants were noticed. **Its verdict was still `broken`.** It had three cores under a load
+  average of over 200, and every restore ran out of the script's 60 s, so a feed stayed held and its last messages never arrived. That load is the likely cause, and was not shown to be. The plant that moves patches' cuts was missed, with only two patches in the record.
+  No run has had `--loss`, or an earlier version by label in a complete record. Run it again on eight quiet cores.
 
 ## Not built
 
