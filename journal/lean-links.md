@@ -78,7 +78,17 @@ On six servers with 1 KB it gained 1.26 with TLS and 1.19 without, in one run. `
 **Gateways** took 3 to 45% less CPU a request in `bench gateway --rates`, in one run each. But Valkey's own CPU was 1 to 24% lower in that run too, so only the reads of single records clearly gained.
 Their callers' side still goes through Netty's pipeline.
 
-The buffers, the direct reads, the direct writes and the shared timer were built together, and **not measured one by one**.
+With one part turned off at a time (`switches.patch`), in one run on a crowded machine. Cells are the finished build's CPU a key, divided by the variant's.
+
+| | Server, 16 in flight | Server, 16,000 a second | Client |
+|---|--:|--:|--:|
+| Netty reads the sockets | 0.94 | 0.94 | 0.93 |
+| Netty writes to them | 0.92 | 0.92 | 0.97 |
+| Both | 0.91 | 0.93 | |
+| A timer for each connection | | | 0.98 |
+| The build before | 0.87 | 0.84 | 0.76 |
+
+Either one touches the channel's objects, so the two gain only together. The rest is the shared buffers and the loss of `SslHandler`, which were not told apart. The new client also has that day's new routing, which the first runs above did not.
 
 ## The whole server
 

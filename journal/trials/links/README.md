@@ -16,4 +16,4 @@ A server trial is: keys a message, messages a second (or minus the number in fli
     python3 client.py 15360 30 0,5000 501+b=old,501+b=new
 
 `card.sh` needs root, and changes only its own network namespaces. `zero=1` reuses its buffers without waiting, which garbles replies of two keys.
-The patches are for measuring only, and `own-records.patch` is unsafe. Their switches are `+own`, `+raw` and `+ahead`. `alarm.c` is the model of [the alarm](../../core-alarm.md).
+The patches are for measuring only, and `own-records.patch` is unsafe. Their switches are `+own`, `+raw`, `+ahead`, `+nettyreads`, `+nettywrites` and `+timers`. `alarm.c` is the model of [the alarm](../../core-alarm.md).
