@@ -47,5 +47,5 @@ On a quiet machine, in one server that had the alarm turned on and off between t
 | 16,000, with the core 89 and 94% busy | 6.7, 9.1, 4.1 | **25, 6.3, 11** |
 | 19,000, with the core full | Reads failed, 22, 15 | 26, 14, 41 |
 
-So it helps below the peak, and not at it. At 16,000 it was worse, in a trial whose reader took 8% more CPU a key; in the other pairs the difference was 1%.
+So it helps p99 below the peak, and not at it. **It did not cure the p99.9,** which was 5.8 ms in one later trial at 7,000. At 16,000 it was worse, in a trial whose reader took 8% more CPU a key; in the other pairs the difference was 1%.
 **It has not been measured on a server of several cores,** nor on the 1 KB main job.

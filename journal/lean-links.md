@@ -106,6 +106,18 @@ Either one touches the channel's objects, so the two gain only together. The res
 **The whole server gained 2 to 9%, and not the fifth that was asked.** It was kept for the client, and for the saturated server, which gains a fifth or more.
 The read thread costs 10 µs more here than on five shared cores. Our guess is the waking of eight nearly idle clients, in place of two.
 
+A second run had the session's last build, on another machine whose host kept 20 CPU-seconds from it in 266 s. There was no time for a search.
+
+| Keys a second | | µs a key | p99 of each window, ms | p99.9 |
+|--:|---|--:|---|--:|
+| 7,000 | Tarn | 86.6 | 0.65, 0.90, 0.68 | 5.8 |
+| 14,000, its first push | Tarn | 62.6 | 12.3, 5.2, 2.0 | 17.5 |
+| 16,000 | Tarn | 55.4 | 11.9, 2.5, 5.2 | 15.3 |
+| 13,000 | Valkey | 58.5 | 1.0, 1.0, 64 | 111 |
+
+So **the ratio is about 1, and both targets are missed.** Valkey failed 13,000 in both runs, and had held 13,300 before. The cause of the p99.9 at 7,000 was not traced.
+Young collections, of about 3.5 ms every 7 s on shared cores, are the first suspect. The shapes `-polling` and `-mtu1500` still have no held rate, though the second now runs.
+
 ## What didn't pay
 
 Each was measured against links, in the same run.
@@ -126,6 +138,8 @@ We also expected the Java objects' misses to be worth chasing one by one. No two
 
 Of the read thread's 40 to 44 µs at 12,000 to 16,000 a second, 62% is the kernel's, and half of that is the client's receiving and waking. BoringSSL has 12%, two thirds of it in misses on its own
 state. Java has 20%, a quarter of it for the value. In the client the kernel has 45%, BoringSSL and its copies 17%, `core/net` about 12%, the reply's copy and checksum 5%, and routing most of the rest.
+
+Next, in order: trace the slow reads at 7,000; search the `-polling` and `-mtu1500` shapes, where the rig shows a gain; and cut the push's cost on the server's other threads, which take 8 to 11 µs a key.
 
 ## Mistakes
 
