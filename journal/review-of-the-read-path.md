@@ -1,14 +1,14 @@
 # A review of the read path, the log's changes and the changed tests
 
-A model that wrote none of the code read the changes from 74d58fa6 to bd662acf, in under an hour. No person took part, and this is no security audit by an expert.
-Every verdict comes from reading, but S1701's, which was run on real processes. The sources beside it were Netty 4.2.22's `ReferenceCountedOpenSslEngine` and `ChannelOutboundBuffer`, and Kafka 4.4.0's `Partition`.
+A model that wrote none of the code read the changes from 74d58fa6 to 8fc813a6, in under an hour. No person took part, and this is no security audit by an expert.
+Every verdict comes from reading, but S1701's, which was run on real processes. The owners' fixes were read, and not run. The sources beside it were Netty 4.2.22's `ReferenceCountedOpenSslEngine` and `ChannelOutboundBuffer`, and Kafka 4.4.0's `Partition`.
 
 ## What it found
 
 | Id | What happened | How it ended |
 |---|---|---|
-| S1701 | S1605's steps still undid a saved write, and counted an addition twice, in a dataset that was made anew from a backup | [Open](bugs/S1701-resent-messages-in-a-dataset-made-anew.md), with a test that is expected to fail |
-| S1700 | If an allocation failed while a span's dictionary was built, the put was stored without its tag, but the span went on with its checksum. The span's later puts would have been saved and unreadable | Reported to its owner |
+| S1701 | S1605's steps still undid a saved write, and counted an addition twice, in a dataset that was made anew from a backup | [Open](bugs/S1701-resent-messages-in-a-dataset-made-anew.md), with a test that is expected to fail. The command now warns of it, which is no fix |
+| S1700 | If an allocation failed while a span's dictionary was built, the put was stored without its tag, but the span went on with its checksum. The span's later puts would have been saved and unreadable | Fixed: any failure ends the span. The fix was read, and holds |
 | | A TLS connection that always awaited a reply was never replaced when its keys wore out | Fixed, with a test |
 | | Three checks of the old shedder had no successor | Two are back. See below |
 
@@ -35,7 +35,7 @@ A process's first client also listens on loopback for some seconds, without TLS,
 **S1680's fix is whole for the steps that it names.** Kafka replaces a pending request in `makeLeader`, `makeFollower` and the controller's answer, and the fix acts under the same write lock that saves must wait for.
 It adds no stall. Each error that leaves a request pending means that later metadata is coming, or would leave it pending in Kafka too. The gap that its entry admits, after a refused second attempt, is real but needs a request to be delayed across an unfencing.
 
-**Spans hold, but for S1700.** These meetings were followed through the code.
+**Spans hold, now that S1700 is fixed.** These meetings were followed through the code.
 
 - A retried or refused batch leaves the log's end behind the span's next offset, which ends the span.
 - A new leader's spans begin at or after the saved end, so an old leader's trim can't cut one.
@@ -55,11 +55,11 @@ It adds no stall. Each error that leaves a request pending means that later meta
 | `AsideReadsTest`, for `DiskAdmissionTest` | The same load and limits |
 | `PeerTest` | As strict for the new states. A late answer now ends an outage at once. An overdue call is cleared only by an answer, so the first test's name is out of date |
 | `ManyClientsTest` | The bodies are unchanged, and H460 and H461 must now pass. Its fake server runs the new queue |
-| `HeavyBugsIT` | H1420 is no longer expected to fail. Its own long run had not been repeated when the mark was removed. [Its entry](bugs/H1420-stale-reads-during-a-rebuild.md) says what has been run |
+| `HeavyBugsIT` | H1420 is no longer expected to fail. Its command has since [run once](bugs/H1420-stale-reads-during-a-rebuild.md), at 62% of its rate on five cores, and Fresh held. The test itself has not been run, and single replicas still lagged by 13 s |
 | `RebuildTest.aRebuildSparesBusyPeers…` | It was weakened, since its healthy peers became suffering ones. Its owner restored that. Its base is now 1 MB and its remote peer is busy too, since a rebuild now takes from all peers |
 | `UserFeed` | Accepted. The old check was wrong under faults. A message out of turn must still never count |
 | `StreamAudit` | Accepted. Only a record that erases several keys is allowed more |
-| `UserVersions` | Accepted, though wider than it need be. Once a checkpoint began during the command, any refusal is excused, whatever its reason |
+| `UserVersions` | Accepted. It first excused any refusal once a checkpoint had begun during the command, and now only the one for an old cut |
 | `UserWrites`' long puts, `SimServer`'s queue | They add to the workload, and shift every seed. No simulated test pins a bug to a seed |
 | `RestoreSchedulesTest`, `RestoreUser` | The old cases are unchanged. The simulated log's fence knows the true state, so only `LostOffsetsTest` and `SlowRestoreIT` test the real one |
 | `Judge`, `Oracle`, `judge.py` | Unchanged for plain reads. The new excuses are for lists and kept versions only |
@@ -80,4 +80,4 @@ and says that writes are kept. It doesn't know whether they have messages to sen
 
 - The sources of netty-tcnative, BoringSSL, Netty's epoll transport and the JDK. What is said of them rests on the model's memory and on `LinkTest`, which the model did not run.
 - The client's routing, the server's queue, placement, rebuilds, lists and kept versions, apart from their tests. Also default compression of pushes, the audit log, change events, the launcher, the benchmarks and most of the manual.
-- Tests that are wholly new, but for `GetQueueTest` and a part of `GuardedPartitionTest`. No JUnit test was run.
+- Tests that are wholly new, but for `GetQueueTest` and a part of `GuardedPartitionTest`. The only JUnit class that it ran was `ResendRulesTest`.
