@@ -184,7 +184,7 @@ class SecurityIT {
                 .isEqualTo(1);
         assertThat(cluster.run("--user", "writer", "erase", "ads.erased", "b", "--only")
                         .stderr())
-                .contains("admin");
+                .contains("lacks the erase right");
     }
 
     @Test
