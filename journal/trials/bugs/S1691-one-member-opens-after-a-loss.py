@@ -1,12 +1,12 @@
 """After an accepted loss, one process of a consumer group says that the feed has caught up once it has sent its own partitions again. For the others'
 it believes the group's offsets, which are from before the loss. The dataset opens, and a slower process then puts an old message over a saved write.
-CONTROL=1 doesn't pause the second process."""
+CONTROL=1 doesn't pause the second process. With QUIET=1 too, no message is lost, and the dataset must open all the same."""
 import sys
 sys.path[:0] = ["../shared/bugs/services", "../shared/bugs/recovery"]
 from kit import *
 from source import Source
 
-DELAY = 25
+DELAY, QUIET = 25, os.environ.get("QUIET")
 with Plain(servers=1) as c, Source(settings={"group.initial.rebalance.delay.ms": DELAY * 1000}) as kafka:
     def ingest(member, *options):
         config = c.file(f"{member}.properties", f"client.id={member}\nsession.timeout.ms=300000\n")
@@ -29,7 +29,10 @@ with Plain(servers=1) as c, Source(settings={"group.initial.rebalance.delay.ms":
         send(1)
         setup(until(lambda: read() == [1, 1], 200), "no feed")
         snapshot_log(c)
-        send(2)
+        if QUIET:
+            c.write(*[{"key": key, "value": {"n": 2}} for key in "ab"])
+        else:
+            send(2)
         setup(until(lambda: read() == [2, 2], 200), "no feed")
         time.sleep(5)
         members[0].terminate()
@@ -45,9 +48,9 @@ with Plain(servers=1) as c, Source(settings={"group.initial.rebalance.delay.ms":
         time.sleep(DELAY - 3)
         if not CONTROL:
             members[1].send_signal(signal.SIGSTOP)
-        setup(until(lambda: read()[0] == 2, 120), "the first process sent nothing again")
+        setup(QUIET or until(lambda: read()[0] == 2, 120), "the first process sent nothing again")
         opened = until(correct, 30)
-        print("while b is paused, the keys read", read(), "and a write is", "saved" if opened else "refused", flush=True)
+        print("the keys read", read(), "and a write is", "saved" if opened else "refused", flush=True)
         members[1].send_signal(signal.SIGCONT)
         setup(opened or until(correct, 90), "the dataset stays closed")
         until(lambda: read()[1] != 3, 40)

@@ -2,7 +2,8 @@
 
 One user pushes, patches, rolls back, writes, erases, grows, backs up and restores. After each step it reads every kept version in its session, by list
 and by get, and compares all with the model. Other threads read wide and at random, and check that each value is one that its key was given.
-Usage: lists_and_spans.py SECONDS SEED [FAULT,...]. RUNNING names a local cluster that is up, PROGRAM its `tarn`. PLANT=1 drops a write from the model.
+Usage: lists_and_spans.py SECONDS SEED [FAULT,...]. RUNNING names a local cluster that is up, PROGRAM its `tarn`. PLANT=1 drops writes from the model.
+OPTIONS go to `dataset create`, and STEPS names the steps to draw from.
 UPGRADE=1 takes a cluster of TARN_PREVIOUS_RELEASE, upgrades it node by node before the faults, uses both releases' commands, and then scatters the dataset."""
 import collections, http.client, random, ssl, sys, threading
 sys.path.insert(0, "journal/trials/bugs")
@@ -224,7 +225,7 @@ with Three() as c:
     for thread in threads:
         thread.start()
     while time.time() < end and not bugs:
-        step = rng.choice("write write push push patch patch rollback erase grow restore restore".split())
+        step = rng.choice(os.environ.get("STEPS", "write write push push patch patch rollback erase grow restore restore").split())
         getattr(user, step)()
         user.compare()
         counts[step] += 1
