@@ -3,7 +3,7 @@
 One user pushes, patches, rolls back, writes, erases, grows, backs up and restores. After each step it reads every kept version in its session, by list
 and by get, and compares all with the model. Other threads read wide and at random, and check that each value is one that its key was given.
 Usage: lists_and_spans.py SECONDS SEED [FAULT,...]. RUNNING names a local cluster that is up, PROGRAM its `tarn`. PLANT=1 drops writes from the model.
-OPTIONS go to `dataset create`, and STEPS names the steps to draw from.
+OPTIONS go to `dataset create`, and STEPS names the steps to draw from. NO_IDS=1 sends no write ids and no additions, so that a short run gets trims.
 UPGRADE=1 takes a cluster of TARN_PREVIOUS_RELEASE, upgrades it node by node before the faults, uses both releases' commands, and then scatters the dataset."""
 import collections, http.client, random, ssl, sys, threading
 sys.path.insert(0, "journal/trials/bugs")
@@ -13,6 +13,7 @@ SECONDS, SEED = int(sys.argv[1]), int(sys.argv[2])
 FAULTS = sys.argv[3].split(",") if len(sys.argv) > 3 else []
 base.TARN = pathlib.Path(os.environ.get("PROGRAM", TARN))
 UPGRADE, PARTITIONS = os.environ.get("UPGRADE"), int(os.environ.get("PARTITIONS", 2))
+NO_IDS = os.environ.get("NO_IDS")
 MEMBERS = ["m0", "m1", "m1,", "m\\", "é", "m10"]
 ITEMS = [f"c{i:02}" for i in range(30)] + ["a,b", "\\"]
 KEYS = [(m, i) for m in MEMBERS for i in ITEMS]
@@ -98,8 +99,8 @@ class User:
         for _ in range(4):
             writes = []
             for key in rng.sample(KEYS, 40):
-                kind, n = rng.choice(["put"] * 6 + ["delete", "add"]), self.model.fresh(key)
-                writes.append({"key": key, "id": f"w{n}", **{"put": {"value": {"n": n, "text": text(key, n), "sum": None}},
+                kind, n = rng.choice(["put"] * 6 + ["delete", "delete" if NO_IDS else "add"]), self.model.fresh(key)
+                writes.append({"key": key, **({} if NO_IDS else {"id": f"w{n}"}), **{"put": {"value": {"n": n, "text": text(key, n), "sum": None}},
                                                              "delete": {"delete": True}, "add": {"add": {"sum": 1}}}[kind]})
                 if not (os.environ.get("PLANT") and n % 50 == 0):
                     self.model.stream.append((key, kind, n))
