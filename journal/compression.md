@@ -95,7 +95,7 @@ The leader assigns the offsets, so there is no race with a trim, no lease and no
 | A restore, a backup, a checkpoint, a growth | They read stores, which never see the form |
 | An erasure | The dictionary is ordinary records, which go with the trim. An erasure ends a span, so a trim past it leaves nothing earlier. A later write of the key can stay for one more trim, and the purge waits for it |
 | An accepted loss | The log loses only ends, and a dictionary comes before its users. A new epoch begins a new span, and each tag has a checksum of the dictionary |
-| Release 0.5.0 | Spans wait for format 6. Its clients and embedded readers get what they always got. Its `explain`, or an export after a loss, fails on such a put, and shows no other value |
+| Release 0.5.0 | Spans wait for format 6. Its clients and embedded readers get what they always got. An export after a loss fails on such a put. Its `explain` gives the right value, but leaves the put out without a word ([W1692](tests-of-the-read-path.md#finds)) |
 
 A put that can't be restored is never skipped: the cursor fails as it does for a truncated log. A put is padded to a quarter of its packed size, since fetches and budgets count the log's bytes.
 
