@@ -59,6 +59,7 @@ class RepeatedCommandsIT {
 
     private static final Set<String> READS = Set.of(
             "get",
+            "list",
             "explain",
             "size",
             "cut",
@@ -75,6 +76,7 @@ class RepeatedCommandsIT {
 
     /** Each names the state that it wants, so a repeat asks for the same. */
     private static final Set<String> OF_NODES = Set.of(
+            "dataset scatter",
             "controller",
             "gateway",
             "bench",
