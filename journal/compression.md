@@ -104,7 +104,7 @@ In `tarn bench bulk --only busy`, a follower wrote 38 MB/s with these records an
 **Found on the way.** A reviewer found [S1700](bugs/S1700-span-goes-on-after-a-failure.md). zstd-jni won't close a dictionary that a kept context still has, so the first version leaked its tables. An end-to-end test's log showed that.
 The simulated user's new long puts shifted its seeds, which showed three flaws of the tests themselves, listed in [changed-fault-tests.md](changed-fault-tests.md).
 
-**Not tested.** No run has checked spans through kills of real log nodes and a rebuild from the log. The simulation draws those, but shares only `dev.tarn.log.span` with the log node, and not `SpanBatches`.
+**On real nodes,** [an independent tester](tests-of-the-read-path.md), a model, has tried spans, and lists what it left out. The simulation shares only `dev.tarn.log.span` with the log node, and not `SpanBatches`.
 
 **Left to try.** Level 5 would save another 11% for 85 µs a put. A server could keep its own spans in the stream store, but a reader needs one value alone, so replies would need a dictionary for each client.
 
