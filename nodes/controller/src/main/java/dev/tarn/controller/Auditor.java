@@ -188,7 +188,7 @@ final class Auditor {
                 .whenCompleteAsync((_, _) -> running--, loop);
     }
 
-    /** The janitor trims and deletes while an audit runs, so what the log answers is judged by the state after that answer. */
+    /** Any region's janitor trims and deletes while an audit runs. So what the log lacks is judged after catching up with the control log. */
     private Dataset latest(Dataset dataset) {
         return States.dataset(log.state(), dataset.getId()).orElse(dataset);
     }
@@ -202,12 +202,11 @@ final class Auditor {
                             if (found.isEmpty()
                                     || (topic.identity() != 0 && found.get().identity() != topic.identity())) {
                                 moving.remove(topic.withIdentity(0));
-                                return completedFuture(new Finding(
-                                        0,
-                                        fault(
-                                                stream ? LogFault.Kind.STREAM_LOST : LogFault.Kind.RECORDS_MISSING,
-                                                what + " is gone: the topic was deleted"
-                                                        + (found.isEmpty() ? "" : ", and another has its name"))));
+                                LogFault gone = fault(
+                                        stream ? LogFault.Kind.STREAM_LOST : LogFault.Kind.RECORDS_MISSING,
+                                        what + " is gone: the topic was deleted"
+                                                + (found.isEmpty() ? "" : ", and another has its name"));
+                                return log.catchUp().thenApply(_ -> new Finding(0, gone));
                             }
                             TopicStatus status = found.get();
                             repair(topic, status);
@@ -230,7 +229,14 @@ final class Auditor {
     private CompletableFuture<LogFault> checkStart(Topic topic, Supplier<List<Long>> neededFrom, String what) {
         return admin.startOffsets(topic, neededFrom.get().size())
                 .exceptionally(_ -> List.of())
-                .thenApplyAsync(starts -> judgeStart(starts, neededFrom.get(), what), loop);
+                .thenComposeAsync(
+                        starts -> {
+                            LogFault seeming = judgeStart(starts, neededFrom.get(), what);
+                            return seeming.getKind() == LogFault.Kind.KIND_UNSPECIFIED
+                                    ? completedFuture(seeming)
+                                    : log.catchUp().thenApplyAsync(_ -> judgeStart(starts, neededFrom.get(), what), loop);
+                        },
+                        loop);
     }
 
     private static LogFault judgeStart(List<Long> starts, List<Long> neededFrom, String what) {

@@ -166,6 +166,11 @@ class ErasureModelIT {
             }
             case LOSE_AN_ERASURE -> loseAnErasure();
         }
+        // A restore or a loss awaits the feed, and the model sends no run again.
+        if (members().getResends().getFeedsCount() > 0) {
+            cluster.tarn("feeds", "members", "--caught-up", "sums");
+        }
+        await().atMost(PATIENCE).until(() -> !members().hasResends());
     }
 
     private void merge() throws Exception {
