@@ -58,3 +58,8 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 - In format 4, `verify` once blamed the only upgraded server for 3 s after a checkpoint. That fits W659, whose fix begins with format 5.
 - A restore that 0.4.0 left unfinished, gateways of 0.4.0 through an accepted loss, and a region that is lost in the middle of an upgrade.
+
+## From the runs at full size
+
+- A first request to add a copy to the in-sync set may arrive after its refused second attempt ([S1680](bugs/S1680-leader-forgets-a-copy-that-it-asked-to-add.md)).
+- A deposal takes all of a log node's partitions out of sync, though only a push's may have stalled.

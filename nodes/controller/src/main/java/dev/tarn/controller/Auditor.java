@@ -234,7 +234,8 @@ final class Auditor {
                             LogFault seeming = judgeStart(starts, neededFrom.get(), what);
                             return seeming.getKind() == LogFault.Kind.KIND_UNSPECIFIED
                                     ? completedFuture(seeming)
-                                    : log.catchUp().thenApplyAsync(_ -> judgeStart(starts, neededFrom.get(), what), loop);
+                                    : log.catchUp()
+                                            .thenApplyAsync(_ -> judgeStart(starts, neededFrom.get(), what), loop);
                         },
                         loop);
     }
