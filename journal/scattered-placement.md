@@ -73,7 +73,19 @@ and the dead one's zone 0.8 to 0.9. That suggests 85% of the peak, where slices 
 
 `bench clients lost-server` had never ended, because plain keys cost its generator as much as the servers. It now scores embeddings of 14 KB: a key costs a server 10.5 µs and the generator 4.5, whose cores are a quarter busy at the peak.
 It also restarted the dead server between trials, at 35 s each, and now pauses the controllers instead. Its first run on 32 cores held 801,000 keys a second, with a client that had no greedy cover and sent 6 messages a read.
-My time limit ended that run just after the kill.
+My time limit ended that run just after the kill. These are single runs of commit 56560477 on a quiet 32-core virtual machine, with `--server-mb 300`.
+
+| Thousand keys a second | All well | Messages a read | One dead | Messages a read | Share |
+|---|--:|--:|--:|--:|--:|
+| Slices | 923 | 4.0 | 588 | 4.0 | 64% |
+| Scattered | 798 | 5.0 | 841 | 5.8 | 105% |
+
+A dead server can't raise the peak. The healthy search ends at the first whole trial that fails, and one failed with a p99 of 5.25 ms, so 798 is too low. Against the slices' healthy peak, the scattered region holds 91% with one dead.
+So it holds 1.43 times as much after a failure, and perhaps up to 14% less before one, since busy clients spread a read over more servers. A region is sized for the failure, so scattering starts at 12 servers.
+
+**The rebuild missed its target of 800 MB/s,** and was not run at 15 GB. Beside 440,000 keys a second, 3 GB took 14.4 s, which is 209 MB/s, with a read p99 of 2.9 ms and no failed read. The log gave 1.9 GB of that.
+But 0.3 GB took 13 s, and 5 s with slices. So most of the time, from the first byte until every replica serves, doesn't depend on the bytes. I don't know where it goes: the server's cold JVM, its rehearsal and its stream's
+catch-up are candidates. Next, time the bases apart from the serving, and look at the sources' budgets, which begin at 8 MB/s and grow by a quarter twice a second.
 
 
 ## What is left
