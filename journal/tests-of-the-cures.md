@@ -47,7 +47,7 @@ Both ran with `TINY=1`, which is one server and one controller a region, at a lo
 Closes on TLS, certificates and `--tombstones` were only read. Nothing was run on accepted losses, checkpoints, canaries, Spark or embedded readers beside a restore, on a controller's death within
 a restore's steps, on feeds that 0.5.0 left paused, on its feeds running into format 6, on real cluster clients of Redis, or on the move from an existing Kafka. `tarn explain` was run once.
 
-## The checker's whole upgrade, in the next session
+## The checker's whole upgrade, run later
 
 A model ran this once, at 74d58fa6, to its end. The machine's load average was 140, and at most 226, and the run had a low priority on eight shared cores.
 
@@ -64,7 +64,7 @@ Both were answers of release 0.5.0, whose bug [H1386](bugs/H1386-counts-beside-w
 
 No other line was broken. The checker was not changed to excuse old gateways, and the seed was not run again. So an upgrade keeps every promise but for that fault, which the old gateways have until they are replaced.
 
-## The earlier bugs' scripts, in the next session
+## The earlier bugs' scripts, run later
 
 [`earlier-results.tsv`](trials/bugs/earlier-results.tsv) has each run with its commit, its adaptor and the load, which was about 100. Rows of 74d58fa6 are from before the [wait for feeds](resends.md), and the others from after it.
 To run the rest, give that file to [`run-earlier.py`](trials/bugs/run-earlier.py). A script took one to seven minutes here, mostly to start its cluster, so it needs free cores.
