@@ -297,6 +297,11 @@ public final class PushRules {
                             Math::max);
         }
         if (begin.getResolvedAsOfMs() < current.getAsOfMs()) {
+            // The controller has checked a cut, but a checkpoint or a push may have passed it since.
+            if (begin.getTaken() && !begin.hasExported()) {
+                throw Rejections.conflict("The cut was taken before version " + current.getNumber()
+                        + ". Take a new one, and read the inputs again; only a rollback brings older data back");
+            }
             throw Rejections.conflict(
                     "The push is as of " + Instant.ofEpochMilli(begin.getResolvedAsOfMs())
                             + ", which is before version " + current.getNumber() + " ("

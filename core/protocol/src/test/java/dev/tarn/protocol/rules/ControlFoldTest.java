@@ -69,6 +69,9 @@ class ControlFoldTest {
         assertThat(dataset().getVersionsList()).extracting(Version::getPushId).containsExactly(2L, 3L);
         assertThat(dataset().getTrimList()).containsExactly(20L, 20L);
         assertThatThrownBy(() -> run(begin(4, 299, 40))).hasMessageContaining("before version 2");
+        Command.Builder byCut = begin(4, 299, 29);
+        byCut.getBeginPushBuilder().setTaken(true);
+        assertThatThrownBy(() -> run(byCut)).hasMessageContainingAll("The cut was taken before", "Take a new one");
     }
 
     @Test
