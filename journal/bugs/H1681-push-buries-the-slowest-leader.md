@@ -24,3 +24,5 @@ The first guess was the second row. With one leader the chosen rule is the old o
 A deposal still costs a node all its partitions, whichever of them stalled.
 
 **Test.** `PacersTest`, which fails with one window.
+
+**A race that the fix widened.** `Appender` asked whether a block was cancelled before it asked for room. A cancellation between the two made room, and the cancelled block was sent. `AppenderTest` caught that once. The order is now the other way round.

@@ -215,9 +215,11 @@ final class Appender implements AutoCloseable {
 
     private void send(Queue<Append> line) {
         for (Append append = line.peek(); append != null; append = line.peek()) {
-            boolean cancelled = append.isCancelled();
             Pacer pacer = pacers == null ? null : pacers.of(producer, append.topic, append.partition);
-            if (pacer != null && !pacer.hasRoom() && !append.expired() && !cancelled) {
+            boolean waits = pacer != null && !pacer.hasRoom() && !append.expired();
+            // Asked last, since cancelling a push is what may have made the room.
+            boolean cancelled = append.isCancelled();
+            if (waits && !cancelled) {
                 return;
             }
             Exception refusal =
