@@ -166,14 +166,14 @@ and three servers a region, no TLS and no delay between regions. It offered 20,0
 | Pushes | 38, and none failed |
 | At the end | All replicas agreed and the status was healthy, with no operator |
 
-A run of 204 losses on an earlier build also [recorded histories](../docs/internals/fault-tests.md#your-own-faults). They kept Saved, Written, Forward,
+A run of 204 losses on an earlier build also [recorded histories](../lab/fault-tests.md#your-own-faults). They kept Saved, Written, Forward,
 One version and Lag; Served and Fresh were excused. One final comparison, 15 s after a loss of everything, failed on a read from the
 previous version with an unknown lag. The replicas agreed when they were compared again.
 
 ## On many machines
 
 This is one run of release 0.2.0 with 3 × 300 servers, ten to each virtual machine of 8 cores, with TLS and 30, 50 and 80 ms between regions. A region had
-9 log nodes and 32 or 48 [generators](../docs/reference/benchmarks.md#load-from-many-machines). **The machines' network tunnels dominate every figure:** each
+9 log nodes and 32 or 48 [generators](../lab/benchmarks.md#load-from-many-machines). **The machines' network tunnels dominate every figure:** each
 carries about 20,000 messages or 150 to 300 MB a second, and processors differ by up to a factor of two.
 
 Each server read 2,667 keys/s, or 4,000 with a region away, beside 100 updates/s, in sessions and with Zipf 0.8. The three

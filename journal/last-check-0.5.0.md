@@ -1,6 +1,6 @@
 # The last check of release 0.5.0
 
-A model that wrote none of Tarn's code made this check. It recorded clients while nodes failed under load, and judged the records with the checkers in [lab/check](lab/check/README.md).
+A model that wrote none of Tarn's code made this check. It recorded clients while nodes failed under load, and judged the records with the checkers in [lab/check](../lab/check/README.md).
 The promises' numbers are those of the round's `PROMISES.md`.
 
 **The check failed on promises that depend on timing: 7, 10, 48 and 53.** No run on the checked commit lost a saved write or gave a wrong answer, but for the writes that were given up on purpose.

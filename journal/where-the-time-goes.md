@@ -13,7 +13,7 @@ A pilot of 3 × 186 servers comes first. It shows whether 31 servers fit one mac
 ## The set-up
 
 The pool gives at most 2,048 cores, and its network slows down past 256 machines. So **the counts of servers and partitions are the full ones, and the bytes are not.**
-`trials/full-size/` has the scripts. They run [the drill](../docs/internals/fault-tests.md#the-drill) with TLS, and 30, 50 and 80 ms between the regions.
+`trials/full-size/` has the scripts. They run [the drill](../lab/fault-tests.md#the-drill) with TLS, and 30, 50 and 80 ms between the regions.
 
 | | Larkspur | This run |
 |---|--:|--:|

@@ -4,7 +4,7 @@
 
 The main job was tuned on six servers, values of 1 KB and no TLS. A real batch-get is 43 to 91 messages of 15 KB over TLS, and no benchmark
 had that shape with a push, checked answers or stalls. The fault benchmark had once failed 254 reads with no fault, and could not say
-whether the servers or its own generator were to blame. `docs/reference/benchmarks.md` has the commands.
+whether the servers or its own generator were to blame. `lab/benchmarks.md` has the commands.
 
 All figures are single runs on a quiet virtual machine of 32 AMD EPYC cores, with the read path of release 0.5.0. Runs A and B had different machines.
 

@@ -19,7 +19,7 @@ rm -r "dist/$name/lib/lab"
 # A class archive fits only the JDK and the folder that it was made with.
 rm -f dist/*/lib/{classes.jsa,*.aot}
 # Only tracked files, since keys may have been made under deploy/.
-git ls-files -z README.md CHANGELOG.md deploy docs examples journal | tar --null -T - -cf - | tar -xf - -C "dist/$name"
+git ls-files -z README.md CHANGELOG.md deploy docs examples journal 'lab/*.md' | tar --null -T - -cf - | tar -xf - -C "dist/$name"
 (cd clients && git ls-files -z python ':!python/check' | tar --null -T - -cf -) | tar -xf - -C "dist/$name"
 # The archive has no build folders, and its clients are at the top.
 find "dist/$name"/{docs,examples} -name '*.md' \

@@ -20,7 +20,13 @@ class ManualLinksTest {
 
     @Test
     void everyLinkLeadsToAFileAndAHeading() throws IOException {
-        List<Path> pages = new ArrayList<>(Stream.of("README.md", "CHANGELOG.md", "examples/README.md")
+        List<Path> pages = new ArrayList<>(Stream.of(
+                        "README.md",
+                        "CHANGELOG.md",
+                        "examples/README.md",
+                        "lab/testing.md",
+                        "lab/fault-tests.md",
+                        "lab/benchmarks.md")
                 .map(ROOT::resolve)
                 .toList());
         try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
