@@ -31,8 +31,8 @@ public final class Line<G extends Line.Get> {
     /** A backlog beyond the target counts once more for each such time that it lasts. The pace is measured over half of it. */
     private static final double LASTING_NANOS = 800e6;
 
-    /** Fewer gets wait because the process is starved or paused, which refusing them doesn't help. */
-    private static final int FEWEST_QUEUED = 8;
+    /** Fewer gets wait because the process is starved or paused, which refusing them doesn't help. So a backlog begins here. */
+    private static final int FEWEST_QUEUED = 16;
     /** What a get costs beside its keys, counted in keys. */
     private static final int WORK_PER_GET = 10;
 
@@ -59,6 +59,7 @@ public final class Line<G extends Line.Get> {
     private final Queue<G> gets = new ArrayDeque<>();
     private final Consumer<G> refuse;
     private long queuedWork;
+    private boolean backlogged;
     /** The debt but for the backlog. */
     private double arrears;
 
@@ -95,6 +96,7 @@ public final class Line<G extends Line.Get> {
             arrears = Math.max(0, arrears - (double) Math.max(0, nowNanos - polledNanos) / EMPTY_NANOS_PER_HALVING);
             polledNanos = nowNanos;
             untimedWork = 0;
+            backlogged = false;
         }
         lastWithoutCutoffNanos = cutoff() == 0 ? nowNanos : lastWithoutCutoffNanos;
         countLoad(nowNanos);
@@ -113,6 +115,7 @@ public final class Line<G extends Line.Get> {
         } else {
             gets.add(get);
             queuedWork += get.work;
+            backlogged |= gets.size() >= FEWEST_QUEUED;
         }
     }
 
@@ -210,6 +213,6 @@ public final class Line<G extends Line.Get> {
 
     /** How long its gets will take. */
     private double backlogNanos() {
-        return gets.size() < FEWEST_QUEUED ? 0 : (double) queuedWork * nanosPerWork;
+        return backlogged ? (double) queuedWork * nanosPerWork : 0;
     }
 }

@@ -1,7 +1,10 @@
-package dev.tarn.protocol.get;
+package dev.tarn.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.protocol.get.GetQueue;
+import dev.tarn.protocol.get.Line;
+import dev.tarn.protocol.get.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,18 +13,24 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One thread in simulated time. A get takes 0.1 ms and a refusal half of that, and clients hear of a cutoff 40 ms late. */
+/**
+ * One thread's queue on the estimates of {@link Turns}, in simulated time. A get takes 0.1 ms and a refusal half of that, and
+ * clients hear of a cutoff 40 ms late.
+ */
 class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     private static final long MS = 1_000_000;
     private static final long GET_NANOS = 100_000;
     private static final long MANY_PREFIXES = -1;
 
     private final GetQueue<Get> queue = new GetQueue<>(this);
+    private final Turns turns = new Turns();
     private final Random random = new Random(1);
     private final List<Source> sources = new ArrayList<>();
     private long nowNanos;
+    private boolean inTurn;
 
     final class Source {
         final TreeMap<Long, Integer> cutoffs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
@@ -56,10 +65,12 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     static final class Get extends Line.Get {
         final Source source;
         final long sentNanos;
+        final int priority;
 
         private Get(Source source, int priority) {
             super(10, priority, source.ranks ? 100 : 10_000);
             this.source = source;
+            this.priority = priority;
             sentNanos = source.nextNanos;
         }
     }
@@ -95,7 +106,7 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     }
 
     private void run(long forMs) {
-        for (long endNanos = nowNanos + forMs * MS; nowNanos < endNanos; queue.work()) {
+        for (long endNanos = nowNanos + forMs * MS; nowNanos < endNanos; endTurn()) {
             nowNanos = queue.isEmpty() ? Math.max(nowNanos, next().nextNanos) : nowNanos;
             long polledNanos = nowNanos;
             for (Source source = next(); source.nextNanos <= polledNanos; source = next()) {
@@ -103,6 +114,19 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
                 source.nextNanos += (long) (random.nextExponential() * (double) source.costNanos / source.load);
             }
         }
+    }
+
+    private void endTurn() {
+        if (inTurn || !queue.isEmpty()) {
+            queue.work();
+            turns.end(nowNanos);
+        }
+        inTurn = false;
+    }
+
+    private void beginTurn() {
+        turns.onGet(task -> {}, nowNanos);
+        inTurn = true;
     }
 
     private void offer(Source source) {
@@ -113,7 +137,8 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
                         < source.cutoffs.floorEntry(get.sentNanos - 40 * MS).getValue()) {
             return;
         }
-        if (queue.takes(nowNanos - get.sentNanos, nowNanos)) {
+        beginTurn();
+        if (queue.takes(turns.waitedNanos(nowNanos), nowNanos)) {
             queue.add(
                     get, source.dataset, source.prefix == MANY_PREFIXES ? random.nextLong() : source.prefix, nowNanos);
         } else {
@@ -121,9 +146,16 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         }
     }
 
-    private void runWithHiccups(long hiccupMs, int times) {
+    /** The estimate sees a hiccup within a turn, and takes one between two turns for a rest. */
+    private void runWithHiccups(long hiccupMs, int times, boolean withinTurns) {
         for (int i = 0; i < times; i++) {
+            if (withinTurns) {
+                beginTurn();
+            }
             nowNanos += hiccupMs * MS;
+            if (withinTurns) {
+                endTurn();
+            }
             run(200 + random.nextInt(100));
         }
     }
@@ -144,13 +176,13 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 20, 40})
-    void hiccupsLeaveAnOverloadedServerBusy(long hiccupMs) {
+    @CsvSource({"0, true", "20, true", "40, true", "20, false", "40, false"})
+    void hiccupsLeaveAnOverloadedServerBusy(long hiccupMs, boolean withinTurns) {
         Source loud = new Source(1, GetQueue.NO_PREFIX, 3);
         run(3000);
         countAnew();
         long startNanos = nowNanos;
-        runWithHiccups(hiccupMs, 40);
+        runWithHiccups(hiccupMs, 40, withinTurns);
         double busy = (double) loud.answered * GET_NANOS / (double) (nowNanos - startNanos - 40 * hiccupMs * MS);
         assertThat(busy).isGreaterThan(0.85);
     }
@@ -167,10 +199,11 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         assertThat(loud.answered).isGreaterThan(40_000);
     }
 
-    @Test
-    void hiccupsAtHalfTheCapacityCostNoRead() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void hiccupsAtHalfTheCapacityCostNoRead(boolean withinTurns) {
         Source steady = new Source(1, GetQueue.NO_PREFIX, 0.55);
-        runWithHiccups(40, 40);
+        runWithHiccups(40, 40, withinTurns);
         while (!queue.isEmpty()) {
             queue.work();
         }
@@ -224,6 +257,25 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
         run(20_000);
         assertThat(few.cutoffs.values()).containsOnly(0);
         assertThat(few.refused).isZero();
+    }
+
+    /** The thread never rests: each time that it has answered all, so many more are waiting. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 15})
+    void norDoesOneThatIsAlwaysFull(int gets) {
+        Source few = new Source(1, GetQueue.NO_PREFIX, 1);
+        few.costNanos = 100 * MS;
+        few.ranks = false;
+        for (int round = 0; round < 40; round++) {
+            for (int i = 0; i < gets; i++) {
+                offer(few);
+            }
+            do {
+                endTurn();
+            } while (!queue.isEmpty());
+        }
+        assertThat(few.cutoffs.values()).containsOnly(0);
+        assertThat(few.answered).isEqualTo(40L * gets);
     }
 
     @Test
