@@ -18,20 +18,34 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class NativeMemoryTest {
-    /** The filling thread's page faults before and after a safepoint. They show how far it had got, with no clock. */
-    private record Safepoint(long asked, long over) {}
-
-    /** A collection needs a safepoint, and all other threads stand still until the last one has reached it. */
+    /**
+     * A collection needs a safepoint, and all other threads stand still until the last one has reached it. A fill that holds
+     * safepoints up can never have one in its middle. One that doesn't may end while this thread has no core, so it gets more tries.
+     */
     @Test
     void aLargeAllocationHoldsUpNoSafepoint() throws Exception {
-        try (Arena arena = Arena.ofShared();
-                ExecutorService filler = Executors.newSingleThreadExecutor()) {
+        try (ExecutorService filler = Executors.newSingleThreadExecutor()) {
             Path stat = filler.submit(() -> {
                         // Loading classes takes faults too.
-                        NativeMemory.allocateZeroed(2 * Libc.HUGE_PAGE_BYTES, arena);
+                        try (Arena arena = Arena.ofConfined()) {
+                            NativeMemory.allocateZeroed(2 * Libc.HUGE_PAGE_BYTES, arena);
+                        }
                         return Path.of("/proc/thread-self/stat").toRealPath();
                     })
                     .get();
+            boolean seen = false;
+            for (int fill = 0; fill < 50 && !seen; fill++) {
+                seen = hasSafepointInItsMiddle(filler, stat);
+            }
+            assertThat(seen).as("a safepoint in the middle of a fill").isTrue();
+        }
+    }
+
+    /** The filling thread's page faults before and after a safepoint. They show how far it had got, with no clock. */
+    private record Safepoint(long asked, long over) {}
+
+    private static boolean hasSafepointInItsMiddle(ExecutorService filler, Path stat) throws Exception {
+        try (Arena arena = Arena.ofShared()) {
             long start = faults(stat);
             List<Safepoint> safepoints = new ArrayList<>();
             Future<?> fill = filler.submit(() -> NativeMemory.allocateZeroed(512 << 20, arena));
@@ -43,11 +57,7 @@ class NativeMemoryTest {
             fill.get();
 
             long all = faults(stat) - start;
-            assertThat(safepoints.stream()
-                            .filter(safepoint -> safepoint.asked > all / 3 && safepoint.over < all * 2 / 3)
-                            .count())
-                    .as("the safepoints in the middle of the fill")
-                    .isPositive();
+            return safepoints.stream().anyMatch(safepoint -> safepoint.asked > all / 3 && safepoint.over < all * 2 / 3);
         }
     }
 
