@@ -152,7 +152,7 @@ In this run the push had one producer, and its log was led from all three region
 
     ./tarn bench savings compression --seed 7
 
-One server core serves 60,000 keys a second, 10 a request, of 50,000 [compressed](../docs/guides/compression.md) or plain 15 KB records.
+One server core serves 60,000 keys a second, 10 a request, of 50,000 [compressed](../docs/guides/push.md#compression) or plain 15 KB records.
 Each is an embedding and named features. Reads and updates have Zipf 0.99, and every answer's checksum is checked. The run had
 24 cores. The client's CPU includes the load generator's.
 
@@ -316,7 +316,7 @@ only on a simulated clock.
 
 ## A sick server
 
-The client [hedges a late part, and avoids its server](../docs/clients/java.md#how-a-read-finds-its-replicas) until a probe is answered in time.
+The client [hedges a late part, and avoids its server](../docs/internals/routing.md) until a probe is answered in time.
 
     tarn chaos sick-server
 

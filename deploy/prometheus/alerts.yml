@@ -124,14 +124,14 @@ groups:
         labels: {promise: one-version, severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's."
-          runbook: docs/runbook/clocks.md
+          runbook: docs/runbook/other-alerts.md#a-clock-is-wrong
       - alert: TarnLogTimeInDoubt
         expr: tarn_log_clock_in_doubt == 1
         for: 2m
         labels: {promise: one-version, severity: page}
         annotations:
           summary: "Most regions' clocks don't bear out the time of {{ $labels.node }}, so pushes as of a time are refused."
-          runbook: docs/runbook/clocks.md
+          runbook: docs/runbook/other-alerts.md#a-clock-is-wrong
       - alert: TarnRegionBehind
         expr: tarn_controller_datasets_behind > 0 and tarn_controller_active == 1
         for: 10m

@@ -24,6 +24,8 @@ class ManualLinksTest {
                         "README.md",
                         "CHANGELOG.md",
                         "examples/README.md",
+                        "lab/README.md",
+                        "lab/old-formats.md",
                         "lab/testing.md",
                         "lab/fault-tests.md",
                         "lab/benchmarks.md")

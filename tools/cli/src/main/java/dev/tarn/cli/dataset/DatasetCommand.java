@@ -86,7 +86,8 @@ public final class DatasetCommand {
         @Option(
                 names = "--partitions",
                 paramLabel = "N",
-                description = "It can only be doubled later. Default: 12, or as many as --size, --reads or --stream need.")
+                description =
+                        "It can only be doubled later. Default: 12, or as many as --size, --reads or --stream need.")
         @Nullable
         Integer partitions;
 
