@@ -349,6 +349,9 @@ public final class ClientsBench {
         print(
                 "    At %,.0f/s, most reads were answered from %.1f s after the kill, and the last that failed was sent at %.1f",
                 rate, crowd.moments().lastOut() - FAULT_BEGINS.toSeconds(), seconds);
+        print(
+                "    Failed in each half second from the kill: %s",
+                crowd.moments().failuresFrom(FAULT_BEGINS.toSeconds()));
         scorecard.addBlackout(episode, seconds);
     }
 

@@ -9,7 +9,9 @@ import dev.tarn.protocol.TarnException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +29,17 @@ final class Moments {
     private final AtomicIntegerArray failed = new AtomicIntegerArray(MOST);
 
     private final Multiset<String> errors = ConcurrentHashMultiset.create();
+    private final AtomicReferenceArray<String> errorOfMoment = new AtomicReferenceArray<>(MOST);
 
     int count(long sentNanos, @Nullable Throwable failure) {
+        int at = Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1);
         if (failure != null) {
-            errors.add(String.valueOf(TarnException.from(failure).getMessage()));
+            String error = String.valueOf(TarnException.from(failure).getMessage());
+            errors.add(error);
+            errorOfMoment.set(at, error);
         }
         AtomicIntegerArray kind = failure != null ? failed : System.nanoTime() - sentNanos > SLOW_NANOS ? slow : quick;
-        return kind.incrementAndGet(Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1));
+        return kind.incrementAndGet(at);
     }
 
     /** Seconds since the first read. */
@@ -92,6 +98,15 @@ final class Moments {
                 .sorted()
                 .map(at -> String.format(Locale.ROOT, "%d:%d/%d", at, sum(slow, at, at + 1), sum(failed, at, at + 1)))
                 .collect(joining(" "));
+    }
+
+    /** The reads that failed in each half second from then on, and why the last one did. */
+    String failuresFrom(double second) {
+        double last = lastFailure();
+        return DoubleStream.iterate(second, at -> at <= last, at -> at + 0.5)
+                        .mapToObj(at -> "" + sum(failed, at, at + 0.5))
+                        .collect(joining(" "))
+                + ". " + errorOfMoment.get(first() + (int) Math.round(last * PER_SECOND));
     }
 
     /** The commonest errors, each with its count. */

@@ -83,7 +83,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
             @Override
             public void controller_$eq(Controller stock) {
-                super.controller_$eq(supervised.wrap(stock));
+                super.controller_$eq(supervised.wrap(PresumedSessions.wrap(stock)));
             }
 
             @Override
