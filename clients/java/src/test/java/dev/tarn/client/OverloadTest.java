@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. A read takes two of a region's four servers. */
@@ -208,6 +209,64 @@ class OverloadTest {
         offer(120, 120);
         assertThat(refusedInMs).isEmpty();
         assertThat(answeredInMs.size()).isGreaterThan(115 * 120);
+    }
+
+    /** As when other processes take the servers' core. They set a cutoff, which outlasts its cause. */
+    @ParameterizedTest(name = "{0} reads a second, for {1} ms, after {2} s of reading")
+    @CsvSource({"80,3000,5", "500,2000,5", "200,2500,0"})
+    void aSteadyReaderWaitsOutServersThatAreStarvedForSeconds(int perSecond, long forMs, int earlierSeconds) {
+        limitServers();
+        offer(perSecond, earlierSeconds);
+        cluster.nodes("").forEach(node -> node.slowDown(20_000 / perSecond, forMs, loop.nowMs()));
+        offer(perSecond, 12);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+    }
+
+    /** Twenty such reads fill the client's window. */
+    @Test
+    void aSteadyReaderOfLargeValuesWaitsOutASlowNetwork() {
+        byte[] value = new byte[64_000];
+        cluster.nodes("").forEach(node -> node.values = (key, version) -> value);
+        cluster.nodes("").forEach(node -> node.delayMs = 100);
+        loop.repeat(5, () -> cluster.nodes("").forEach(node -> node.position++));
+        offer(80, 3);
+        cluster.nodes("").forEach(node -> node.delayMs = 600);
+        loop.schedule(3000, () -> cluster.nodes("").forEach(node -> node.delayMs = 100));
+        offer(80, 6);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+    }
+
+    @Test
+    void hastyReadsThatAreRefusedForSecondsCostNoPatientOne() {
+        limitServers();
+        loop.repeat(20, () -> {
+            var unused = clients.get(0).raw("d").getAllAsync(KEYS, options.withTimeout(Duration.ofMillis(100)));
+        });
+        offer(50, 3);
+        cluster.nodes("").forEach(node -> node.slowDown(100, 3000, loop.nowMs()));
+        offer(50, 12);
+        assertThat(answeredInMs.size()).isGreaterThanOrEqualTo(599);
+    }
+
+    @Test
+    void oneReadThatGivesUpDoesntMakeASteadyReadersOthersGiveUpSooner() {
+        limitServers();
+        options = options.withTimeout(Duration.ofMillis(200));
+        offer(CAPACITY / 2, 2);
+        cluster.nodes("").forEach(node -> node.slowDown(10, 500, loop.nowMs()));
+        offer(CAPACITY / 2, 3);
+        assertThat(refusedInMs).isNotEmpty();
+        assertThat(refusedInMs.get(0)).as("the quickest refusal").isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void aSteadyReaderIsRefusedAtOnceWhenItsServersHaveLongBeenTooSlow() {
+        offer(3 * CAPACITY, 2);
+        limitServers();
+        offer(3 * CAPACITY, 10);
+        offer(3 * CAPACITY, 2);
+        assertThat(answeredInMs.size()).isGreaterThan(2 * CAPACITY * 9 / 10);
+        assertThat(p99(refusedInMs)).isLessThan(30);
     }
 
     @Test

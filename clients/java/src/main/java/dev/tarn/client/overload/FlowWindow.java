@@ -38,7 +38,7 @@ public final class FlowWindow {
 
     /** Once admitted, the applicant must {@link #release} the bytes. */
     public void enter(Applicant applicant, long bytes, long sinceMs, long patienceMs, long nowMs) {
-        patience.onStarted();
+        patience.onStarted(nowMs);
         if (queue.isEmpty() && awaitedBytes < BYTES) {
             awaitedBytes += bytes;
             applicant.admit(nowMs);

@@ -9,12 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * another, so that the first can't use up what the second needs. Thread-safe.
  */
 public final class Tenant {
-    public final Patience patience = new Patience();
+    public final Patience patience;
     public final RetryBudget retries;
 
     private final Map<Loop, FlowWindow> windows = new ConcurrentHashMap<>();
 
     Tenant(long nowMs) {
+        patience = new Patience(nowMs);
         retries = new RetryBudget(nowMs);
     }
 

@@ -91,7 +91,6 @@ final class BatchGet {
     Answers finish(Router router, long nowMs) {
         Answers answers = read.answers;
         answers.freshAsOfMs = Math.min(answers.freshAsOfMs, version.rightAsOfMs(router, route, batch.keys.length > 0));
-        recovery.tenant().patience.onAnswered();
         // A list's size says nothing of the next get's.
         if (!(request.view() instanceof View.Rows)) {
             route.load().onAnswered(batch.keys.length, read.valueBytes - read.confirmedBytes);

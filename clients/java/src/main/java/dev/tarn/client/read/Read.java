@@ -81,7 +81,12 @@ final class Read implements Runnable, FlowWindow.Applicant {
 
     @Override
     public void refuse(long nowMs) {
-        fail(get.recovery.tenant().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs);
+        fail(
+                get.recovery
+                        .tenant()
+                        .patience
+                        .giveUp(request.dataset(), request.patienceMs(), nowMs - request.startMs()),
+                nowMs);
     }
 
     /** Does what follows from the latest event. */
@@ -207,6 +212,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
 
     private void finish(long nowMs) {
         end();
+        get.recovery.tenant().patience.onAnswered();
         Answers answers = get.finish(reader.router, nowMs);
         // Each is let go once it has its copy, or the copies of a large value would all be on the heap at once.
         Queue<Read> followers = takeFollowers(nowMs);

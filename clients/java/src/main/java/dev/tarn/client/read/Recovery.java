@@ -165,7 +165,8 @@ final class Recovery {
         tenant.patience.count(1);
         long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), nowMs);
         if (nowMs >= giveUpAtMs) {
-            TarnException refusal = tenant.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
+            TarnException refusal =
+                    tenant.patience.giveUp(request.dataset(), request.patienceMs(), nowMs - keptBackSinceMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;
         }
         pauseWhole(giveUpAtMs, nowMs);
