@@ -140,9 +140,10 @@ public final class BrokerSettings {
         set("replica.fetch.max.bytes", 4 << 20);
         set("replica.fetch.response.max.bytes", FetchLanes.LARGEST_ANSWER_BYTES);
         // Each append waits for the disk, so more threads than cores pay.
-
-        set("num.io.threads", Math.clamp(cores, 4, 16));
-        set("num.network.threads", Math.clamp(cores / 8, 2, 8));
+        set("num.io.threads", Math.clamp(2L * cores, 4, 16));
+        // With TLS these encrypt every byte, and a save waits behind a push's bytes on its thread. See
+        // journal/busy-log.md.
+        set("num.network.threads", Math.clamp(cores + 2L, 2, 8));
         set("num.recovery.threads.per.data.dir", Math.clamp(cores, 2, 8));
         set("queued.max.request.bytes", Math.max(Runtime.getRuntime().maxMemory() / 6, 48 << 20));
         set("socket.request.max.bytes", 40 << 20);
