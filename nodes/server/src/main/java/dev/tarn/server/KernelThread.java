@@ -1,6 +1,7 @@
 package dev.tarn.server;
 
 import com.google.common.base.Splitter;
+import dev.tarn.protocol.runtime.ThreadRank;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,19 @@ record KernelThread(int id, String name, boolean isWaitingSpare) {
     private static final int STATE = 0;
     private static final int POLICY = 38;
     private static final String SCHED_IDLE = "5";
+
+    /** How their names begin. Linux keeps 15 characters of each. */
+    private static final List<String> HOUSEKEEPERS = List.of(
+            "C1 Compiler",
+            "VM Periodic",
+            "Service Thread",
+            "Notification",
+            "tarn-keys",
+            // These answer scrapes and probes, on virtual threads.
+            "HTTP-Dispatcher",
+            "ForkJoinPool-",
+            "MasterPoller",
+            "VirtualThread-");
 
     /** None on another system. */
     static List<KernelThread> all() {
@@ -43,8 +57,12 @@ record KernelThread(int id, String name, boolean isWaitingSpare) {
                 fields.get(STATE).equals("R") && fields.get(POLICY).equals(SCHED_IDLE));
     }
 
-    boolean isQuickCompiler() {
-        return name.startsWith("C1 Compiler");
+    /** The rank for a thread that the JVM or a library has made. The collector keeps its own, since reads wait for it. */
+    ThreadRank dueRank() {
+        if (isOptimisingCompiler()) {
+            return ThreadRank.SPARE;
+        }
+        return HOUSEKEEPERS.stream().anyMatch(name::startsWith) ? ThreadRank.LIVE : ThreadRank.INHERITED;
     }
 
     boolean isOptimisingCompiler() {

@@ -55,16 +55,17 @@ public final class Scheduling {
     }
 
     /**
-     * Call it first in the process, as the compilers would take half of a starting server's core. The JVM makes their
-     * threads, and only their names tell them apart.
+     * Ranks the threads that the JVM and libraries have made, which only their names tell apart. Call it first in the process, as
+     * the compilers would take half of a starting server's core. Call it again once the node has started, as a scrape at the reads'
+     * rank held them up for 3 to 8 ms at a time. See journal/stalls.md.
      */
-    public static void rankCompilers() {
+    public static void rankByName() {
         if (!LOWERS_THREADS) {
             return;
         }
         for (KernelThread thread : KernelThread.all()) {
-            if (thread.isOptimisingCompiler() || thread.isQuickCompiler()) {
-                give(thread.isQuickCompiler() ? ThreadRank.LIVE : ThreadRank.SPARE, thread.id());
+            if (thread.dueRank() != ThreadRank.INHERITED) {
+                apply(thread.dueRank(), thread.id());
             }
         }
     }

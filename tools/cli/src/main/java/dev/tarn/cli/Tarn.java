@@ -139,7 +139,7 @@ public final class Tarn {
     }
 
     public static void main(String[] args) {
-        Scheduling.rankCompilers();
+        Scheduling.rankByName();
         // Reading every command's options takes a tenth of a server's start.
         boolean server = args.length > 0 && args[0].equals("server");
         System.exit(commandLine(server ? List.of(NodeCommand.Server.class) : COMMANDS)

@@ -11,6 +11,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.RunningNode;
+import dev.tarn.server.Scheduling;
 import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -80,6 +81,7 @@ public abstract class NodeCommand extends Subcommand {
         enrolment.require();
         MonitoringServer monitoring = monitors.register(new MonitoringServer(node, cluster.security()));
         RunningNode started = starter.start(cluster, node, monitoring.registry());
+        Scheduling.rankByName();
         monitoring.setReadiness(started::ready);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
         enrolment.keepNotes();
