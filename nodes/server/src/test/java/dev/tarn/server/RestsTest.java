@@ -85,6 +85,8 @@ class RestsTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void thisJvmsCompilerIsFound() {
-        assertThat(KernelThread.all()).anyMatch(thread -> thread.name().startsWith("C1 Compiler")).noneMatch(KernelThread::isWaitingSpare);
+        assertThat(KernelThread.all())
+                .anyMatch(thread -> thread.name().startsWith("C1 Compiler"))
+                .noneMatch(KernelThread::isWaitingSpare);
     }
 }

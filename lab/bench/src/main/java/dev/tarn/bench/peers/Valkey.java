@@ -14,14 +14,19 @@ record Valkey(
     /** Valkey writes this much to a client in one turn. Asked for more, it piles replies up, and collapses under load. */
     private static final int MAX_AWAITED_BYTES = 64 << 10;
 
-    private static final String ALLOCATOR = "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1";
+    /**
+     * Huge pages that are never given back. Without the last setting, jemalloc won't split a large free extent for a reply's block of
+     * 16 KB, and takes new memory for ever: Valkey then grew by 300 MB a second, and collapsed. See journal/stalls.md.
+     */
+    private static final String ALLOCATOR =
+            "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,lg_extent_max_active_fit:63";
+
     private static final String TUNED = """
             bind 127.0.0.1
             # It listens only on loopback, but readers across a link come from another address.
             protected-mode no
             save ""
             prefetch-batch-max-size 128
-            min-string-size-avoid-copy-reply 8192
             disable-thp no
             repl-diskless-sync-delay 0
             repl-diskless-load swapdb
@@ -39,7 +44,7 @@ record Valkey(
         String source = port == primaryPort ? "" : "replicaof 127.0.0.1 " + primaryPort;
         Path settings = Files.writeString(dir.resolve("valkey-" + port + ".conf"), settings(port) + source);
         ProcessBuilder builder = new ProcessBuilder("" + program, "" + settings);
-        // Huge pages, under the names that Valkey's own jemalloc and a system one read.
+        // Under the names that Valkey's own jemalloc and a system one read.
         builder.environment().put("JE_MALLOC_CONF", ALLOCATOR);
         builder.environment().put("MALLOC_CONF", ALLOCATOR);
         return builder;
@@ -47,7 +52,8 @@ record Valkey(
 
     private String settings(int port) {
         if (certificate == null) {
-            return TUNED + "port " + port + "\n";
+            // With TLS this saves no CPU, and lengthens the tail.
+            return TUNED + "min-string-size-avoid-copy-reply 8192\nport " + port + "\n";
         }
         return TUNED + """
             port 0
