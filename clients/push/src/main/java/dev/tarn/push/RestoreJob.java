@@ -90,6 +90,7 @@ public final class RestoreJob {
         for (Part part : parts) {
             begin.addDatasetIds(part.dataset.getId());
             part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
+            part.feeds.filter(FeedRewind::mayResend).ifPresent(unused -> begin.addFedIds(part.dataset.getId()));
         }
         Command.Builder command = group.isEmpty()
                 ? about(parts.get(0))

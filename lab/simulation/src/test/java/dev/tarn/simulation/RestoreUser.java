@@ -38,9 +38,6 @@ final class RestoreUser {
         final String name;
         final Oracle oracle = new Oracle(false);
         final Judge judge = new Judge(oracle);
-        final UserWrites writes;
-        final UserReads reads;
-        final SimFeed feed;
         final List<Oracle.Write> messages = new ArrayList<>();
         /** How many of the messages the served version has. */
         int counted;
@@ -51,11 +48,21 @@ final class RestoreUser {
         /** What was taken since the last restore's cut, though it would lie beneath the messages that are sent again. */
         final List<String> overtaken = new ArrayList<>();
 
+        /** Whether the dataset was made anew, and no restore has been served in it yet. */
+        boolean isEmpty;
+
+        UserWrites writes;
+        UserReads reads;
+        SimFeed feed;
         SimBackup backup;
         Version current = Version.EMPTY;
 
         Member(String name) {
             this.name = name;
+            startSessions();
+        }
+
+        void startSessions() {
             writes = new UserWrites(simulation, name, oracle, judge);
             reads = new UserReads(simulation, name, judge, writes);
             feed = new SimFeed(world, user, name, writes.session);
@@ -100,6 +107,9 @@ final class RestoreUser {
     /** Whether the feeds are of the kind that a restore waits for. */
     private final boolean awaited;
 
+    /** Whether the dataset is also deleted, and made anew from its backup. */
+    private boolean remakes;
+
     private boolean hasResent;
     private int ranks;
     private boolean calm = true;
@@ -114,6 +124,12 @@ final class RestoreUser {
         members = ofGroup ? List.of(new Member("left"), new Member("right")) : List.of(new Member("alone"));
     }
 
+    /** For an awaited feed of a dataset that is in no group. */
+    void runWithRemakes() {
+        remakes = true;
+        run();
+    }
+
     void run() {
         world.scheduler.after(3_000, simulation.traffic::stop);
         members.forEach(this::create);
@@ -122,6 +138,11 @@ final class RestoreUser {
         }
         members.forEach(member -> member.reads.start());
         work(awaited ? 6 : 16);
+        if (remakes) {
+            remake(members.getFirst());
+            work(2);
+            remake(members.getFirst());
+        }
         calm = false;
         RandomSchedule.inBackground(simulation, 8_000);
         work(awaited ? 3 : 6);
@@ -157,7 +178,31 @@ final class RestoreUser {
         }
     }
 
+    /** The new dataset knows nothing of the feed, which has sent messages since the backup. */
+    private void remake(Member member) {
+        while (member.backup == null) {
+            backUp();
+        }
+        member.addMessage();
+        member.catchUp();
+        member.reads.stop();
+        world.scheduler.runFor(15_000);
+        done.add("answer", member.judge.check());
+        DatasetSpec spec = member.feed.describe().getSpec();
+        await(user.admin().deleteDataset(member.name));
+        await(user.admin().createDataset(spec, Oracle.SCHEMA));
+        world.scheduler.runFor(5_000);
+        member.isEmpty = true;
+        member.current = Version.EMPTY;
+        member.judge.startOverAt(1);
+        member.startSessions();
+        done.add("remake");
+    }
+
     private void work(int steps) {
+        while (members.getFirst().isEmpty) {
+            restore();
+        }
         for (int left = steps; left > 0; left--) {
             for (Member member : members) {
                 writeSome(member);
@@ -187,7 +232,7 @@ final class RestoreUser {
 
     private void grow(Member member) {
         int partitions = Partitions.count(member.feed.describe());
-        if (partitions < 4 && calm) {
+        if (partitions < 4 && calm && !remakes) {
             commands.attempt("growth", user.admin().grow(member.name, 2 * partitions, Duration.ofSeconds(60)), false);
         }
     }
@@ -259,7 +304,7 @@ final class RestoreUser {
         done.add(served.isEmpty() ? "undone restore" : "restore");
         if (awaited && world.oneIn(4) && done.add("restore while the feeds are behind")) {
             restore();
-        } else if (awaited) {
+        } else if (awaited && !members.getFirst().isEmpty) {
             members.forEach(this::resend);
         }
     }
@@ -320,9 +365,21 @@ final class RestoreUser {
             member.judge.served(push.getVersion(), member.current);
             member.counted = member.countedInBackup;
             member.isBehind = true;
-            member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
+            sendAsOfOld(load);
+            if (member.isEmpty) {
+                member.isEmpty = false;
+                member.reads.start();
+            }
         });
         return served.isPresent();
+    }
+
+    /** As a sender that has missed the restore. A deleted dataset's senders can't reach the new one. */
+    private void sendAsOfOld(Load load) {
+        Member member = load.member;
+        if (!member.isEmpty) {
+            member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
+        }
     }
 
     /** One run of the command, in a process that dies after some of its tasks, or between two of its steps. */
@@ -383,7 +440,7 @@ final class RestoreUser {
                     writeSome(member);
                 }
                 member.addMessage();
-                member.feed.sendIn(load.epochBefore, member.encoded(member.messages.size()), member.counted);
+                sendAsOfOld(load);
                 if (!awaited && world.oneIn(2)) {
                     patch(member);
                 }

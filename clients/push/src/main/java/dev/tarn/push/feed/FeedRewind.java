@@ -20,6 +20,7 @@ import dev.tarn.protocol.BackupRuns;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +83,11 @@ public final class FeedRewind {
     /** Whether the dataset has enough partitions to keep apart those that the backup saved at different marks. */
     public boolean fits(Dataset dataset) {
         return marks.fit(Partitions.count(dataset));
+    }
+
+    /** Whether a feed may have sent messages since the backup, which it would then send again. */
+    public boolean mayResend() {
+        return feeds.stream().anyMatch(ResendRules::hasSent);
     }
 
     private static List<Long> epochs(List<Feed> feeds) {

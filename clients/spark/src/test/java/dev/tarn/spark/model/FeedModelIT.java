@@ -232,6 +232,12 @@ class FeedModelIT {
 
     private void catchUp() throws Exception {
         assertThat(tryToCatchUp()).as("whether all feeds went on").isTrue();
+        // A query that has a new checkpoint, or another dataset's feed of files, can't say so itself.
+        for (JsonNode feed : site.tarn("feeds NAME").get("feeds")) {
+            if (feed.get("awaited").asBoolean()) {
+                site.tarn("feeds NAME --caught-up " + feed.get("name").asText());
+            }
+        }
     }
 
     /** Each feed that goes on must leave its keys right, whatever the others do. */
@@ -266,7 +272,7 @@ class FeedModelIT {
 
     private void restore(Backup backup) {
         tell("restore " + backup.file.getFileName());
-        site.tarn("restore NAME --confirm " + backup.file);
+        site.tarn("restore NAME --confirm --separate-keys " + backup.file);
         backup.afterRestore.forEach(Runnable::run);
     }
 

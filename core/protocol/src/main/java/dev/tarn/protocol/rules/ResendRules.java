@@ -2,6 +2,7 @@ package dev.tarn.protocol.rules;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.EndResends;
@@ -20,9 +21,10 @@ import java.util.stream.IntStream;
  * dataset takes nothing but their messages. See journal/resends.md.
  *
  * <ol>
- *   <li>A restore's hold awaits each feed that has sent anything, and its push lets go of the feeds of files whose runs the backup has.
- *       A loss awaits them all.
- *   <li>A feed of files has caught up when it has finished its highest run again, or a later run. Any other feed says so.
+ *   <li>A restore awaits each feed that has sent anything, by the dataset's record or by the backup's. Its push lets go of the feeds of files
+ *       whose runs the backup is known to have. A loss awaits all of the dataset's feeds.
+ *   <li>A feed of files has caught up when it has finished its highest run again, or a later run. Only the dataset that the backup was made
+ *       of knows that run, so in any other the user says so. A topic's feed or a query says so itself.
  *   <li>A controller then takes a cut, and opens the dataset. No later push or patch may have an earlier cut.
  * </ol>
  */
@@ -63,16 +65,30 @@ public final class ResendRules {
         Resends resends = isRestoring ? dataset.getRestore().getResends() : dataset.getResends();
         String refused = name + " takes no " + (refusesWrites(dataset) ? "other writes, " : "") + "patches or pushes";
         if (resends.getFeedsCount() == 0) {
-            return refused + " for a moment, as its feeds have just caught up";
+            return refused
+                    + (isRestoring
+                            ? " until the feeds of the backup that is being restored have caught up. `tarn feeds " + name
+                                    + "` will list them"
+                            : " for a moment, as its feeds have just caught up");
         }
         String feeds = resends.getFeedsList().stream()
-                .map(awaited ->
-                        nameOf(dataset, awaited) + (awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : ""))
+                .map(awaited -> nameOf(dataset, awaited) + goalOf(awaited))
                 .collect(joining(", "));
         return refused
                 + " until these feeds have caught up after a restore or a loss, since their old messages would land on top: "
-                + feeds + ". Run them. For a feed that will send no old message, run `tarn feeds " + name
-                + " --caught-up " + nameOf(dataset, resends.getFeeds(0)) + "`";
+                + feeds + ". Run them. For a feed that will send no more old messages, run `tarn feeds " + name
+                + " --caught-up " + asShellWord(nameOf(dataset, resends.getFeeds(0))) + "`";
+    }
+
+    private static String goalOf(Resends.Awaited awaited) {
+        if (awaited.getUntilTold()) {
+            return " (each run since the backup, and then --caught-up)";
+        }
+        return awaited.hasRun() ? " (to run " + awaited.getRun() + ")" : "";
+    }
+
+    private static String asShellWord(String text) {
+        return text.matches("[\\w@%+=:,./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
 
     private static String nameOf(DatasetOrBuilder dataset, Resends.Awaited awaited) {
@@ -91,51 +107,60 @@ public final class ResendRules {
                 && !dataset.getLossUnmarked();
     }
 
-    /** What a restore awaits before it knows its backup's feeds. A feed may still be behind from an earlier restore. */
-    static Optional<Resends> atHold(DatasetOrBuilder dataset, long id, boolean separateKeys) {
-        Resends.Builder resends = Resends.newBuilder().setId(id).setSeparateKeys(separateKeys);
-        for (int index = 0; index < dataset.getFeedsCount() && dataset.getStreamed(); index++) {
-            Feed feed = dataset.getFeeds(index);
-            Optional<Resends.Awaited> earlier = find(dataset.getResends(), index);
-            if (feed.hasRun()) {
-                long run = earlier.map(Resends.Awaited::getRun).orElse(0L);
-                resends.addFeedsBuilder()
-                        .setFeed(index)
-                        .setRun(Math.max(run, feed.getRun().getNumber()));
-            } else if (earlier.isPresent()) {
-                resends.addFeeds(earlier.get());
-            } else if (feed.getRounds() > 0
-                    || feed.getReplayFromCount() > 0
-                    || (feed.getInputsCount() > 0 && !FeedRules.isUnnamed(feed))) {
-                resends.addFeedsBuilder().setFeed(index);
-            }
-        }
-        return unlessEmpty(resends);
+    /** Whether the feed may have messages to send again once its marks go back. */
+    public static boolean hasSent(Feed feed) {
+        return feed.hasRun()
+                || feed.getRounds() > 0
+                || feed.getReplayFromCount() > 0
+                || (feed.getInputsCount() > 0 && !FeedRules.isUnnamed(feed));
+    }
+
+    /** What a restore awaits before its backup's feeds have their indexes. Those close the dataset already, since the cut comes next. */
+    static Optional<Resends> atHold(DatasetOrBuilder dataset, BeginRestore begin) {
+        Resends.Builder resends = ownFeeds(dataset).setId(begin.getId()).setSeparateKeys(begin.getSeparateKeys());
+        return begin.getFedIdsList().contains(dataset.getId()) ? Optional.of(resends.build()) : unlessEmpty(resends);
     }
 
     /** Nothing says which feeds have lost messages. The step lets the acceptance's heartbeats tell log nodes that their state is old. */
     static void atLoss(Dataset.Builder dataset) {
         long step = dataset.getRestoreSteps() + 1;
-        atHold(dataset, step, false)
+        unlessEmpty(ownFeeds(dataset).setId(step))
+                .filter(unused -> dataset.getStreamed())
                 .ifPresent(resends -> dataset.setResends(resends).setRestoreSteps(step));
+    }
+
+    /** How far each feed has come by the dataset's record. A feed may still be behind from an earlier restore. */
+    private static Resends.Builder ownFeeds(DatasetOrBuilder dataset) {
+        Resends.Builder resends = Resends.newBuilder();
+        for (int index = 0; index < dataset.getFeedsCount(); index++) {
+            Feed feed = dataset.getFeeds(index);
+            Optional<Resends.Awaited> earlier = find(dataset.getResends(), index);
+            if (earlier.isPresent() || (hasSent(feed) && (dataset.getStreamed() || feed.getRestored()))) {
+                Resends.Awaited.Builder awaited = resends.addFeedsBuilder().setFeed(index);
+                earlier.ifPresent(awaited::mergeFrom);
+                if (feed.hasRun()) {
+                    awaited.setRun(Math.max(awaited.getRun(), feed.getRun().getNumber()));
+                }
+            }
+        }
+        return resends;
     }
 
     /** What a restore awaits once it knows its backup's feeds. */
     static Optional<Resends> atLoad(DatasetOrBuilder held, List<Feed> planned) {
+        if (!held.getRestore().hasResends()) {
+            return Optional.empty();
+        }
         Resends atHold = held.getRestore().getResends();
         Resends.Builder resends = atHold.toBuilder().clearFeeds();
         for (int index = 0; index < planned.size(); index++) {
             Feed feed = planned.get(index);
-            Optional<Resends.Awaited> awaited = find(atHold, index);
-            if (awaited.isPresent()) {
-                awaited.filter(own -> !hasFinished(feed, own) && !hasOldInputs(feed, held, own))
+            Optional<Resends.Awaited> own = find(atHold, index);
+            if (hasSent(feed) && (own.isEmpty() || feed.getBackupDataset() != held.getId())) {
+                resends.addFeedsBuilder().setFeed(index).setUntilTold(FileRuns.isOfFiles(feed));
+            } else {
+                own.filter(awaited -> !hasFinished(feed, awaited) && !hasOldInputs(feed, held, awaited))
                         .ifPresent(resends::addFeeds);
-            } else if (!feed.getSource().isEmpty()
-                    && atHold.getFeedsList().stream()
-                            .anyMatch(other -> feed.getSource()
-                                    .equals(held.getFeeds(other.getFeed()).getSource()))) {
-                // The backup has the topic under another consumer group, whose marks the awaited group takes over.
-                resends.addFeedsBuilder().setFeed(index);
             }
         }
         return unlessEmpty(resends);
@@ -152,7 +177,7 @@ public final class ResendRules {
     }
 
     private static boolean hasFinished(Feed feed, Resends.Awaited awaited) {
-        return feed.hasRun() && !feed.getUnfinished() && feed.getRun().getNumber() >= awaited.getRun();
+        return !awaited.getUntilTold() && feed.hasRun() && !feed.getUnfinished() && feed.getRun().getNumber() >= awaited.getRun();
     }
 
     /** Throws if the change lets a feed that isn't awaited send a new input, which old messages could then undo. */

@@ -107,7 +107,7 @@ public final class RestoreRules {
             }
         }
         if (restore.getRewinds()) {
-            ResendRules.atHold(dataset, begin.getId(), begin.getSeparateKeys()).ifPresent(restore::setResends);
+            ResendRules.atHold(dataset, begin).ifPresent(restore::setResends);
         }
         // Each restore has two spare epochs: one for its marks, and the next to empty those.
         dataset.setRestoreSteps(dataset.getRestoreSteps() + 2)

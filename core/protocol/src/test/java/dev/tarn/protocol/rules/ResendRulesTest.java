@@ -3,7 +3,6 @@ package dev.tarn.protocol.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.BeginRestore;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.EndResends;
@@ -14,8 +13,11 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResendRulesTest {
+    private static final long ANOTHER_DATASET = -7;
     private static final Feed TOPIC = Feed.newBuilder()
             .setName("group")
             .setSource("views")
@@ -83,7 +85,7 @@ class ResendRulesTest {
 
     @Test
     void anUndoneRestoreOpensTheDatasetAtOnce() {
-        hold(false);
+        hold(false, true);
         assertThat(ResendRules.refusesWrites(tarn.dataset("a"))).isTrue();
 
         tarn.run("a", Command.newBuilder().setAbortRestore(restores));
@@ -104,8 +106,8 @@ class ResendRulesTest {
         assertThat(awaited()).containsExactly(0);
     }
 
+    /** S1701. */
     @Test
-    @KnownBug(value = "S1701", failsWith = "closed until the backup's feed has caught up")
     void aDatasetThatWasMadeAnewAwaitsTheBackupsFeeds() {
         tarn.edit("a", dataset -> dataset.clearFeeds());
 
@@ -117,6 +119,47 @@ class ResendRulesTest {
                 .isTrue();
     }
 
+    @Test
+    void theBackupsFeedsCloseANewDatasetBeforeTheCut() {
+        tarn.edit("a", dataset -> dataset.clearFeeds().clearStreamed());
+
+        hold(false, false);
+        assertThat(ResendRules.isClosed(tarn.dataset("a"))).isFalse();
+
+        hold(false, true);
+        assertThat(ResendRules.refusalOfWrites(tarn.dataset("a")).orElseThrow()).hasMessageContaining("`tarn feeds a`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRunEndsTheWaitForAnotherDatasetsFeedOfFiles(boolean hasNamesake) {
+        Feed hourly = files(5).toBuilder().setName("Ann's hourly").build();
+        tarn.edit("a", dataset -> dataset.clearFeeds().addAllFeeds(hasNamesake ? List.of(hourly) : List.of()));
+
+        restore(false, hourly.toBuilder().setBackupDataset(ANOTHER_DATASET).build());
+        put(0, feed -> feed.setRun(files(6).getRun()), false);
+        assertThat(ResendRules.explain(tarn.dataset("a"))).endsWith("`tarn feeds a --caught-up 'Ann'\\''s hourly'`");
+
+        // Neither a backup of the dataset itself nor a loss shows how far the feed had come.
+        restore(false, hourly.toBuilder().setRun(files(6).getRun()).build());
+        tarn.run("a", Command.newBuilder().setAcceptLoss(Operator.NOTHING));
+        tarn.edit("a", dataset -> dataset.clearLossUnmarked());
+        put(0, feed -> feed.setRun(files(7).getRun().toBuilder().setGeneration(1)), false);
+        assertThat(awaited()).containsExactly(0);
+
+        put(0, feed -> feed, true);
+        assertThat(awaited()).isEmpty();
+    }
+
+    @Test
+    void aFeedThatWasForgottenSinceTheBackupIsAwaited() {
+        put(1, feed -> feed.clear().setEpoch(1), false);
+
+        restore(false, TOPIC, Feed.getDefaultInstance(), files(3));
+
+        assertThat(awaited()).containsExactly(0, 2);
+    }
+
     private static Feed files(long run) {
         return Feed.newBuilder()
                 .setName("hourly")
@@ -125,7 +168,7 @@ class ResendRulesTest {
                 .build();
     }
 
-    private void hold(boolean separateKeys) {
+    private void hold(boolean separateKeys, boolean fed) {
         long id = tarn.dataset("a").getId();
         tarn.run(
                 "a",
@@ -135,13 +178,14 @@ class ResendRulesTest {
                                 .setConfirmed(true)
                                 .setSeparateKeys(separateKeys)
                                 .addDatasetIds(id)
-                                .addRewoundIds(id)));
+                                .addAllFedIds(fed ? List.of(id) : List.of())
+.addRewoundIds(id)));
     }
 
     private void restore(boolean separateKeys, Feed... feeds) {
-        hold(separateKeys);
+        hold(separateKeys, true);
         List<Feed> planned = List.of(feeds).stream()
-                .map(feed -> feed.toBuilder().setEpoch(10 * restores).build())
+                .map(feed -> feed.toBuilder().setEpoch(10 * restores).setBackupDataset(feed.hasBackupDataset() ? feed.getBackupDataset() : tarn.dataset("a").getId()).build())
                 .toList();
         tarn.serve(
                 "a",

@@ -120,15 +120,7 @@ final class DatasetRestore {
     private static String announcement(Dataset begun) {
         String kept = "The restore of " + begun.getSpec().getName()
                 + " has taken its cut: writes and patches from now on are kept.";
-        if (ResendRules.isClosed(begun)) {
-            return kept + " But " + ResendRules.explain(begun) + ".";
-        }
-        boolean hasFeeds = begun.getRestore().getFeedsList().stream()
-                .anyMatch(feed -> !feed.getName().isEmpty());
-        return hasFeeds
-                ? kept + " But a feed's messages since the backup land on top, so write or patch its keys only once it"
-                        + " has caught up."
-                : kept;
+        return ResendRules.isClosed(begun) ? kept + " But " + ResendRules.explain(begun) + "." : kept;
     }
 
     /** Returns the number of keys. */

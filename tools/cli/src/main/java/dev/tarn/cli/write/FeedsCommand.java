@@ -14,6 +14,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.feed.FeedEpoch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,6 +66,8 @@ public final class FeedsCommand extends Subcommand {
                 forget(client, forget);
             }
             if (caughtUp != null) {
+                // A backup's feeds are the dataset's only once it is served.
+                FeedEpoch.outwaitRestore(client.admin(), await(client.admin().describe(name)), this::note);
                 Dataset known = await(client.admin().describe(name));
                 requireFeed(known, caughtUp);
                 FeedEpoch.open(client.admin(), known, caughtUp, _ -> {}).reportCaughtUp(client.admin(), known);
@@ -122,7 +125,7 @@ public final class FeedsCommand extends Subcommand {
 
     private void requireFeed(Dataset dataset, String feedName) {
         if (FeedRules.indexOf(dataset, feedName) < 0) {
-            throw new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
+            throw RestoreRules.holdsFeeds(dataset) ? FeedEpoch.waitsForRestore(dataset) : new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
         }
     }
 }
