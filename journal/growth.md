@@ -32,3 +32,13 @@ The old partition must stop storing the writes of keys that have moved, and a se
 - It restarts with an older control state. So a replica notes on disk that it is about to give keys up, and doesn't serve under a state that lacks the growth.
 
 Scans name the count that they assume, and are refused by a replica that has given keys up since. So an export never silently lacks rows.
+
+## The count of streamed keys
+
+After two growths, a push's check said that a dataset with at most 192 keys had 417 streamed ones. No read was wrong, and `tarn verify` counted 169.
+
+The figure is the sum of the entries in the partitions' stream indexes. A partition stops storing the writes of keys that have moved, but keeps their earlier entries until a trim, while the new partition has them too.
+So each doubling adds half of the keys that were streamed before it. Deleted keys count too, and a key that has a put and an addition counts twice. `GrowthTest` shows the first cause alone: 200 keys count as 200, then 308, and then 411.
+
+The figure is an upper bound, so the check can only refuse too much: the first full push of a dataset that has doubled twice may need `--confirm=key-count`. The refusal now says "up to". An exact count would have to read each key, since the
+index has only hashes. Doubling the count of the newest partitions would be right on average, but with `--place-by` it can be far too low, and would then let a short push through.

@@ -37,6 +37,23 @@ and every copy notes it on its disk, as it does an accepted loss. A node whose s
 An accepted loss takes feeds back too, and reopened the dataset at once ([S1606](bugs/S1606-resent-messages-after-a-loss.md)). It now awaits every feed, since nothing in the control state says which have lost messages.
 A feed of files has caught up when it has finished its highest run in the new generation. The acceptance's own heartbeats carry the step.
 
+## A backup of another dataset
+
+The first version awaited only the feeds in the dataset's own record, so a dataset that was made anew didn't wait. That was taken for a feed that simply lags, but it was a loss ([S1701](bugs/S1701-resent-messages-in-a-dataset-made-anew.md)).
+Now the backup's feeds count too. The hold says only whether the backup has a feed that has sent anything, which closes the dataset before the cut. The push then names them.
+
+A topic and a query know by themselves when they have caught up. A feed of files doesn't, since the dataset that knew its highest run is gone. These options were reasoned through, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Let it go if the backup has its run whole, as in place | The backup's run is only a lower bound. That is the bug again |
+| Open at the first later run | Run 7 would land on a write that came after run 6 |
+| Trust a feed of that name in the target | A staging dataset may have seen fewer runs than the backup's dataset |
+| Ask for `--to-run FEED=N` at the restore | A new option, for a fact that the operator may not have at that moment |
+| **Wait until the user says `--caught-up`** | Chosen, whenever the backup is of another dataset or the dataset has no record of the feed. A later restore or loss keeps that wait |
+
+A copy for inspection can be read while it is closed. With `--leave-feeds` it has no feeds, and takes writes at once.
+
 ## What it costs
 
 - Other writers of a dataset with feeds fail from the restore's start until the feeds have caught up, unless the user gives `--separate-keys`. Tarn believes that option.
@@ -48,4 +65,4 @@ A feed of files has caught up when it has finished its highest run in the new ge
 
 ## What it leaves
 
-A dataset that is made anew from a backup doesn't wait. That was first taken for a feed that simply lags, but it is a loss, [S1701](bugs/S1701-resent-messages-in-a-dataset-made-anew.md). Two feeds have no order between them, with or without a restore. A restore by release 0.5.0's command, in format 5, behaves as that release did.
+A feed that began after the backup is in neither record of a dataset that is made anew, so it counts as a new feed. Two feeds have no order between them, with or without a restore. A restore by release 0.5.0's command, in format 5, behaves as that release did.

@@ -92,3 +92,11 @@ When the review ended, an independent test still showed S1601 with a backup of 0
 The new tests were read only where they replace old ones, so `RestoreUser`, `RestoreSchedulesTest`, `RestoreRulesTest` and `UpgradeTest` weren't. Of most unit tests, and of `ChecksIT`, only the names of the removed cases were compared.
 The other changes in `lab/bench` and the checker's stored record weren't read. The product was read only as far as a verdict needed it. In the page on upgrades, the sections on 0.4.0 and earlier weren't checked against the code, and in the
 guide to backups, those on pushing a backup, Avro and JSON Lines weren't.
+
+## `ErasureModelIT` lets its feed go
+
+A model that had not written the change in `0b983e9b` read it. After each step, the test says `--caught-up` for an awaited feed, and waits until the dataset is open.
+
+**It is as strict about erasures as before.** It draws no further random number, so the seed gives the same steps. No comparison, search of files or time limit has changed, and the model never sent a run again.
+
+It had become more lenient in one way: a step that wrongly closed the dataset would have been excused. Now only a restore and a loss release the feed. It compares only once the dataset is open, so it says nothing of reads while that is closed. `RestoreUser` judges those, but without erasures.

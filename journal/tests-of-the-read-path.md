@@ -38,7 +38,7 @@ Values have 40 bytes to 400 KB, and most are alike, so that spans form. Seven ru
 **A wrong assumption.** The first five runs gave every write an id. The fifth turned out to have had no trim, probably since ids are remembered for 10 minutes, and the earlier four weren't checked.
 `NO_IDS=1` brought trims. A short test of trims should look at the log's start.
 
-**Seen and not followed up.** After two growths, a push's check counted 417 streamed keys in a dataset that had at most 192. It refused the push until that was confirmed.
+**Seen and [followed up later](growth.md#the-count-of-streamed-keys).** After two growths, a push's check counted 417 streamed keys in a dataset that had at most 192. It refused the push until that was confirmed.
 
 ## Read, and not tried
 

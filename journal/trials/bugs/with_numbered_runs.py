@@ -19,6 +19,9 @@ COPIES = {
     "W668-runbook": (SHARED / "recovery/lost_log_runbook_counts_a_file_again.py", FIRST),
     "W668-loss": (SHARED / "recovery/accepted_loss_counts_a_file_again.py", FIRST),
     "H687": (SHARED / "recovery/accepted_loss_spoils_all_later_backups.py", {FEED: FEED + ', "--run", n'}),
+    "W641": (SHARED / "restore/restore_with_other_placement_counts_twice.py", FIRST),
+    # Its pushes run in the background, where no adaptor reaches them. The cut must not hold the stream, as `now` didn't.
+    "S635": (SHARED / "lifecycle/kept_pushes_hold_up_a_purge.py", {'"now"': 'c.run("cut", NAME, "--valid-for", "0s").stdout.strip()'}),
     # Without the option these two pass because the feed stops.
     "S605": (SHARED / "feeds/tombstone_spares_row_of_same_millisecond.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),
     "W114": (SHARED / "loading/ingest_misorders_a_key.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),

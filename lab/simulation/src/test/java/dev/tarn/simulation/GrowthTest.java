@@ -253,7 +253,7 @@ class GrowthTest {
     /** A partition's store keeps the keys that it has given up until a trim. A push's check needs only that the count is never too low. */
     @Test
     void eachDoublingCountsHalfOfTheStreamedKeysOnceMore() {
-        Quiet.play(spec(0), quiet -> {
+        Quiet.play(spec(1_000), quiet -> {
             LongStream.range(0, 200).forEach(key -> quiet.put(key, 1));
             for (int doublings = 0; doublings <= 2; doublings++) {
                 if (doublings > 0) {
@@ -261,7 +261,6 @@ class GrowthTest {
                 }
                 quiet.runFor(60_000);
                 long counted = quiet.await(quiet.admin().streamedKeys(List.of(quiet.dataset()))).of(quiet.dataset());
-                System.out.println("COUNTED " + doublings + " " + counted);
                 assertThat(counted).isBetween(200L, 200L + 120 * doublings);
             }
         });

@@ -383,7 +383,7 @@ public final class PushRules {
     public static void checkStreamedKeys(Dataset dataset, long keys, long streamed) {
         if (streamed >= KeyCounts.FEW_KEYS && 2 * keys < streamed) {
             throw Rejections.conflict(
-                    "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has " + streamed
+                    "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has up to " + streamed
                             + " streamed ones, and it replaces all from before its as-of time. If that is intended, add "
                             + Check.KEY_COUNT.flagOrSparkOption(
                                     States.currentVersion(dataset).getNumber()));

@@ -178,6 +178,30 @@ class SlowRestoreIT {
         assertThat(rows()).as("the patched key").contains("fed=3");
     }
 
+    /** S1701. */
+    @Test
+    void aNewDatasetWaitsForTheBackupsFeedUnlessItLeavesIt() throws IOException {
+        backUp("slow-lost", true);
+        Step refused = () -> {
+            assertThatThrownBy(() -> patch("fed")).hasMessageContaining("`tarn feeds slow-anew --caught-up hourly`");
+            assertThatThrownBy(() -> add("fed", "early")).hasMessageContaining("--caught-up hourly");
+        };
+        create("slow-anew");
+
+        restore(false, refused);
+        feed(2);
+        refused.run();
+        cluster.tarn("feeds", name, "--caught-up", "hourly");
+        await(client.admin().describe(name));
+        add("fed", "late");
+        assertThat(rows()).containsExactly("a=1", "fed=3");
+
+        create("slow-copy");
+        cluster.tarn("restore", name, dir.resolve("all.backup").toString(), "--leave-feeds");
+        add("fed", "at once");
+        assertThat(rows()).containsExactly("a=1", "fed=2");
+    }
+
     @Test
     void theLogRefusesAWriterThatHasNotHeardUntilTheFeedIsGivenUp() throws IOException {
         backUp("slow-unheard", true);
@@ -242,6 +266,7 @@ class SlowRestoreIT {
         rewriteBackup(item -> !item.hasWriteId());
         create("slow-without-ids");
 
+        separateKeys = true;
         restore(false, () -> {});
         add("a", "first");
         add("a", "first");
@@ -256,6 +281,7 @@ class SlowRestoreIT {
         rewriteBackup(_ -> true);
         create("slow-layout-anew");
 
+        separateKeys = true;
         restore(false, () -> add("a", "first"));
         feed(1);
 
