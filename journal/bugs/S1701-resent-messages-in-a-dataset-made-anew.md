@@ -13,4 +13,7 @@ A restore into a new cluster takes the same path, though that was not run. The r
 **Fix.** A restore awaits each feed that has sent anything, by the dataset's record or by the backup's. [The entry on resends](../resends.md#a-backup-of-another-dataset) has the options.
 That also covers a feed that was forgotten since the backup, and a dataset that has its own feed under the backup's name. The command's warning is gone.
 
-**Tests.** `ResendRulesTest.aDatasetThatWasMadeAnewAwaitsTheBackupsFeeds` was an expected failure before the fix. `RestoreSchedulesTest` deletes a dataset and restores it, with kills and faults.
+**Tests.** `ResendRulesTest.aDatasetThatWasMadeAnewAwaitsTheBackupsFeeds` was an expected failure before the fix. `RestoreSchedulesTest` deletes a dataset and restores it, with kills and faults. All three of its seeds failed once the hold was kept from knowing the backup's feeds.
+`SlowRestoreIT` has a feed of files on real processes. The script passed once.
+
+Three tests wrote to a new dataset whose backup had a feed, and were now refused. Two in `SlowRestoreIT` write other keys than the feed's, and now say `--separate-keys`. `MoveFromKafkaIT` says `--caught-up`. None of their assertions changed.

@@ -260,7 +260,8 @@ class GrowthTest {
                     grow(quiet, 1 << doublings);
                 }
                 quiet.runFor(60_000);
-                long counted = quiet.await(quiet.admin().streamedKeys(List.of(quiet.dataset()))).of(quiet.dataset());
+                long counted = quiet.await(quiet.admin().streamedKeys(List.of(quiet.dataset())))
+                        .of(quiet.dataset());
                 assertThat(counted).isBetween(200L, 200L + 120 * doublings);
             }
         });

@@ -23,14 +23,16 @@ class RestoreSchedulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nothingIsSavedBeneathTheMessagesThatFeedsSendAgain(boolean ofGroup) {
-        assertThat(run(Math.max(1, count(ofGroup) / 2), ofGroup, true, RestoreUser::run).elementSet())
+        assertThat(run(Math.max(1, count(ofGroup) / 2), ofGroup, true, RestoreUser::run)
+                        .elementSet())
                 .contains("restore", "resend");
     }
 
     /** S1701. */
     @Test
     void aDatasetThatIsMadeAnewWaitsForItsBackupsFeed() {
-        assertThat(run(Math.max(1, count(false) / 2), false, true, RestoreUser::runWithRemakes).elementSet())
+        assertThat(run(Math.max(1, count(false) / 2), false, true, RestoreUser::runWithRemakes)
+                        .elementSet())
                 .contains("remake", "resend");
     }
 

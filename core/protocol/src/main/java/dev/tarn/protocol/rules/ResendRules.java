@@ -67,8 +67,8 @@ public final class ResendRules {
         if (resends.getFeedsCount() == 0) {
             return refused
                     + (isRestoring
-                            ? " until the feeds of the backup that is being restored have caught up. `tarn feeds " + name
-                                    + "` will list them"
+                            ? " until the feeds of the backup that is being restored have caught up. `tarn feeds "
+                                    + name + "` will list them"
                             : " for a moment, as its feeds have just caught up");
         }
         String feeds = resends.getFeedsList().stream()
@@ -177,7 +177,10 @@ public final class ResendRules {
     }
 
     private static boolean hasFinished(Feed feed, Resends.Awaited awaited) {
-        return !awaited.getUntilTold() && feed.hasRun() && !feed.getUnfinished() && feed.getRun().getNumber() >= awaited.getRun();
+        return !awaited.getUntilTold()
+                && feed.hasRun()
+                && !feed.getUnfinished()
+                && feed.getRun().getNumber() >= awaited.getRun();
     }
 
     /** Throws if the change lets a feed that isn't awaited send a new input, which old messages could then undo. */

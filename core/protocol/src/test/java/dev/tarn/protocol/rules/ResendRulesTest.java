@@ -179,13 +179,19 @@ class ResendRulesTest {
                                 .setSeparateKeys(separateKeys)
                                 .addDatasetIds(id)
                                 .addAllFedIds(fed ? List.of(id) : List.of())
-.addRewoundIds(id)));
+                                .addRewoundIds(id)));
     }
 
     private void restore(boolean separateKeys, Feed... feeds) {
         hold(separateKeys, true);
         List<Feed> planned = List.of(feeds).stream()
-                .map(feed -> feed.toBuilder().setEpoch(10 * restores).setBackupDataset(feed.hasBackupDataset() ? feed.getBackupDataset() : tarn.dataset("a").getId()).build())
+                .map(feed -> feed.toBuilder()
+                        .setEpoch(10 * restores)
+                        .setBackupDataset(
+                                feed.hasBackupDataset()
+                                        ? feed.getBackupDataset()
+                                        : tarn.dataset("a").getId())
+                        .build())
                 .toList();
         tarn.serve(
                 "a",

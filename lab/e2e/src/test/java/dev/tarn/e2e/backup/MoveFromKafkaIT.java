@@ -21,6 +21,8 @@ class MoveFromKafkaIT {
     void aBackupBringsRowsWriteIdsAndErasuresToLogNodes() throws Exception {
         cluster.tarn("dataset", "restore", BACKUP);
         cluster.tarn("restore", "moved-members", BACKUP);
+        // The feed was stopped before the backup, and doesn't run here.
+        cluster.tarn("feeds", "moved-members", "--caught-up", "events@1n3nlbloeired");
         try (TarnClient client = TarnClient.connect(cluster.file(), "east")) {
             List<RecordWrite> writes = List.of(
                     RecordWrite.add("p1", Map.of("n", 10)).withId("first"),

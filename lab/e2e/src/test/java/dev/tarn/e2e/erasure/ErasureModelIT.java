@@ -167,7 +167,8 @@ class ErasureModelIT {
             case LOSE_AN_ERASURE -> loseAnErasure();
         }
         // A restore or a loss awaits the feed, and the model sends no run again.
-        if ((step == Step.RESTORE || step == Step.LOSE_AN_ERASURE) && members().getResends().getFeedsCount() > 0) {
+        if ((step == Step.RESTORE || step == Step.LOSE_AN_ERASURE)
+                && members().getResends().getFeedsCount() > 0) {
             cluster.tarn("feeds", "members", "--caught-up", "sums");
         }
         await().atMost(PATIENCE).until(() -> !members().hasResends());

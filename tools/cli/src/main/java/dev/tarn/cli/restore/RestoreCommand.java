@@ -57,7 +57,8 @@ public final class RestoreCommand extends Subcommand {
 
     @Option(
             names = "--leave-feeds",
-            description = "Let the feeds go on where they are, without the messages since the backup. Also for a copy that no feed will write to.")
+            description =
+                    "Let the feeds go on where they are, without the messages since the backup. Also for a copy that no feed will write to.")
     boolean leaveFeeds;
 
     @Option(

@@ -125,7 +125,9 @@ public final class FeedsCommand extends Subcommand {
 
     private void requireFeed(Dataset dataset, String feedName) {
         if (FeedRules.indexOf(dataset, feedName) < 0) {
-            throw RestoreRules.holdsFeeds(dataset) ? FeedEpoch.waitsForRestore(dataset) : new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
+            throw RestoreRules.holdsFeeds(dataset)
+                    ? FeedEpoch.waitsForRestore(dataset)
+                    : new TarnException(ErrorCode.NOT_FOUND, name + " has no feed named " + feedName);
         }
     }
 }
