@@ -84,10 +84,11 @@ public final class RpcServer implements AutoCloseable {
                 threads,
                 Capacity.forThisProcess(2),
                 answering == null ? null : answering.sockets(),
+                ThreadRank.READS,
                 channel -> {});
     }
 
-    /** On a free port of loopback. Its connections hold little, so that a small backlog takes the branches of a large one. */
+    /** On a free port of loopback, at the caller's rank. Its connections hold little, so that a small backlog takes the branches of a large one. */
     public static RpcServer forRehearsal(ClusterConfig cluster, Services services) {
         int threads = Runtime.getRuntime().availableProcessors();
         return start(
@@ -98,6 +99,7 @@ public final class RpcServer implements AutoCloseable {
                 threads,
                 Capacity.forThisProcess(2),
                 null,
+                ThreadRank.INHERITED,
                 channel -> {
                     channel.setOption(ChannelOption.SO_SNDBUF, REHEARSAL_BYTES);
                     channel.setWriteBufferWaterMark(new WriteBufferWaterMark(REHEARSAL_BYTES, 2 * REHEARSAL_BYTES));
@@ -106,7 +108,7 @@ public final class RpcServer implements AutoCloseable {
 
     static RpcServer start(
             ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
-        return start(cluster, listen, port, services, threads, capacity, null, channel -> {});
+        return start(cluster, listen, port, services, threads, capacity, null, ThreadRank.READS, channel -> {});
     }
 
     static RpcServer start(
@@ -117,11 +119,12 @@ public final class RpcServer implements AutoCloseable {
             int threads,
             Capacity capacity,
             @Nullable EventLoop answering,
+            ThreadRank ofGets,
             Consumer<ChannelConfig> adjust) {
         Tls tls = Tls.of(cluster);
         CallRules rules = new CallRules(services.datasetNames());
         boolean answersGets = !services.gets().equals(NO_GETS);
-        ListenerLoops eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
+        ListenerLoops eventLoops = new ListenerLoops(threads, answersGets ? ofGets : ThreadRank.INHERITED);
         CallLoops callLoops =
                 answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD), answering) : null;
         ChannelFuture bound = Sockets.listener(eventLoops)

@@ -77,6 +77,7 @@ class CallLoopsTest {
                     1,
                     Capacity.forThisProcess(2),
                     sockets.loopOnSockets(failure -> {}).sockets(),
+                    ThreadRank.READS,
                     channel -> {})) {
                 address = "127.0.0.1:" + small.port();
                 transport.call(address, FEED, TIMEOUT_MS).join();

@@ -236,6 +236,18 @@ class GetQueueTest implements GetQueue.Worker<GetQueueTest.Get> {
     }
 
     @Test
+    void theCutoffOfAColdStartEndsSoonAfterTheCold() {
+        Source steady = new Source(1, GetQueue.NO_PREFIX, 15);
+        steady.costNanos = 30 * GET_NANOS;
+        run(150);
+        assertThat(steady.cutoffs.lastEntry().getValue()).isGreaterThan(3 * Priority.HALVING);
+        steady.costNanos = GET_NANOS;
+        steady.load = 0.5;
+        run(600);
+        assertThat(steady.cutoffs.lastEntry().getValue()).isZero();
+    }
+
+    @Test
     void aPauseInAQuietDatasetsTurnIsNotChargedToIt() {
         Source quiet = new Source(1, GetQueue.NO_PREFIX, 0.05);
         var unused = new Source(2, GetQueue.NO_PREFIX, 3);

@@ -179,7 +179,12 @@ public final class Line<G extends Line.Get> {
      */
     public void noteCalmTurn(long work, double nanos, int times) {
         double weight = Math.min(times, TARGET_NANOS / Math.max(1, nanos));
+        double before = nanosPerWork;
         notePace(weight * (double) work, weight * Math.max(1, nanos));
+        if (nanosPerWork < before) {
+            // Gets that cost half as much need one halving less. So the cutoff of slow code ends with that code.
+            arrears = Math.max(0, arrears - DoubleMath.log2(before / nanosPerWork));
+        }
     }
 
     /** A geometric mean, so that neither a hiccup nor a past of far cheaper gets outweighs the rest. */
