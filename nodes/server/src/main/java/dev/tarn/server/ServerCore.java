@@ -305,6 +305,7 @@ public final class ServerCore implements CallHandler {
                 lastReadP99Micros,
                 copying || embedded.aboveFloor(),
                 resources.loop().nowMs());
+        replicas.judgeStreams();
         boolean lagging = replicas.holdsStreamUp();
         boolean giveWay = lagging && !replicas.prolongsOutage();
         FairExecutor.giveWay(resources.bulk().work(), giveWay);
@@ -313,7 +314,8 @@ public final class ServerCore implements CallHandler {
         strained = slowed || (lagging && copying);
         Budget.Load load =
                 slowed || lagging ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
-        inbound.adjust(load);
+        // An empty server refuses its gets, and sparing those would only keep it empty.
+        inbound.adjust(replicas.anyServing() ? load : Budget.Load.IDLE);
         outbound.adjust(load);
         embedded.adjust(load, copying);
         replicas.shareRoom();

@@ -74,6 +74,38 @@ class LiveFirstTest {
     }
 
     @Test
+    void aSlowServerStaysWithASlowLeaderSinceTheLogWouldCostItMore() {
+        TestServer c = rig.server("c");
+        c.liveWorkWaitMs = 1_500;
+        rig.loop.runFor(5_000);
+        a.liveWorkWaitMs = 1_200;
+        b.liveWorkWaitMs = 1_200;
+
+        for (int second = 0; second < 30; second++) {
+            rig.loop.runFor(1_000);
+            assertThat(states(c)).containsOnly("following");
+            assertThat(c.replica().getLagMs()).isLessThan(10_000);
+        }
+    }
+
+    @Test
+    void aSlowServerGoesBackFromTheLogToItsLeader() {
+        TestServer c = rig.server("c");
+        a.setLogAway(true);
+        b.setLogAway(true);
+        rig.loop.runFor(4_000);
+        c.liveWorkWaitMs = 1_500;
+        rig.loop.runFor(10_000);
+        assertThat(states(c)).contains("leading");
+
+        a.setLogAway(false);
+        b.setLogAway(false);
+        rig.loop.runFor(10_000);
+
+        assertThat(states(c)).containsOnly("following");
+    }
+
+    @Test
     void aServingReplicaCatchesUpWithoutSpareThreads() {
         TestServer w = rig.server("w");
         w.heldBulkWork = new ArrayList<>();

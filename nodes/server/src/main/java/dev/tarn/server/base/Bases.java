@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 /** A replica's bases: one for each push that its dataset needs. */
 public final class Bases {
     private static final long LONGEST_STAGGER_MS = 20_000;
+    private static final long DELTAS_GONE_MS = 50;
     private static final long BYTES_PER_STAGGER_MS = 64 << 10;
 
     private final HostedReplica replica;
@@ -71,7 +72,12 @@ public final class Bases {
                 .nextLong(Math.min(LONGEST_STAGGER_MS, base.diskBytes() / BYTES_PER_STAGGER_MS + 1));
     }
 
+    /** The deltas of its version go first. */
     private void retire(HostedBase base) {
+        if (replica.hostedStream().filter(stream -> base.store().filter(stream.deltas::restOn).isPresent()).isPresent()) {
+            replica.life().after(DELTAS_GONE_MS, () -> retire(base));
+            return;
+        }
         base.retire().whenComplete((_, _) -> {
             retiring.remove(base.push().getId());
             replica.owner().sweepSoon();

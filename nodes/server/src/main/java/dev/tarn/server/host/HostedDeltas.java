@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import dev.tarn.store.base.Base;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,8 @@ public final class HostedDeltas {
     private volatile Goal goal = new Goal(ImmutableMap.of(), Set.of());
 
     private boolean working;
+    /** That of the last job, which may be older. */
+    private Goal jobsGoal = goal;
 
     /** By push. The jobs replace these two, and any thread reads them. */
     private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
@@ -109,6 +113,15 @@ public final class HostedDeltas {
         return !working && !goal.kept().isEmpty();
     }
 
+    /** Whether the stream is, or may yet be, folded over this base. Closing it would then stop the stream. */
+    public boolean restOn(Base base) {
+        return Stream.concat(
+                        open.values().stream().map(deltas -> deltas.layers().beneath()),
+                        working ? jobsGoal.wanted().values().stream() : Stream.empty())
+                .anyMatch(beneath -> base.equals(beneath.base())
+                        || (beneath.checkpoint() != null && base.equals(beneath.checkpoint().rows())));
+    }
+
     List<StreamStore> stores() {
         return open.values().stream().map(DeltaStore::store).toList();
     }
@@ -124,6 +137,7 @@ public final class HostedDeltas {
         }
         working = true;
         Goal aim = goal;
+        jobsGoal = aim;
         Map<Long, DeltaStore> readyBefore = ready;
         activity.when(
                 nextJob(aim),

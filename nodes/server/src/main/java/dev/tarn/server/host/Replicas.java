@@ -75,6 +75,7 @@ public final class Replicas {
     private long servingAtChanges = -1;
     private long unnotedBytes;
     private long nextNoteMs = Long.MIN_VALUE;
+    private boolean holdsStreamUp;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -87,7 +88,7 @@ public final class Replicas {
         Resources resources = host.resources();
         donorSpeeds = new DonorSpeeds(resources.loop());
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
-        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport(), host.logEnds());
+        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport(), () -> holdsStreamUp || host.logEnds().stalls());
         recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
         sweeper = new Sweeper(
                 host,
@@ -352,6 +353,10 @@ public final class Replicas {
         return servingAtChanges == changes;
     }
 
+    public boolean anyServing() {
+        return hosted.values().stream().anyMatch(HostedReplica::servesCurrentVersion);
+    }
+
     private boolean eachServes() {
         return (controlKnown || host.logLost().get().isPresent())
                 && hosted.size() == assigned.size()
@@ -360,9 +365,14 @@ public final class Replicas {
                                 replica.halted() || (replica.servesCurrentVersion() && !replica.mayRefetch()));
     }
 
-    /** Whether this server is too slow for some replica's live stream. A source that is late doesn't count. */
+    /** Call it about twice a second. */
+    public void judgeStreams() {
+        holdsStreamUp = hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
+    }
+
+    /** Whether this server was last judged too slow for some replica's live stream. A source that is late doesn't count. */
     public boolean holdsStreamUp() {
-        return hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
+        return holdsStreamUp;
     }
 
     /** Whether a partition that it leads doesn't serve yet. A controller gives the lead to one that serves, if there is any. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class LeaderLinks {
 
     private final Loop loop;
     private final Transport transport;
-    private final LogStall stall;
+    private final BooleanSupplier logIsNoBetter;
     private final Map<String, Link> links = new HashMap<>();
 
     /** A replica's end of a link. No method may throw. */
@@ -48,8 +49,9 @@ public final class LeaderLinks {
         void refused(TarnException failure);
     }
 
-    public LeaderLinks(Loop loop, Transport transport, LogEnds ends) {
-        stall = ends.stall;
+    /** @param logIsNoBetter whether followers would gain nothing by leaving a slow leader, so that polls wait longer */
+    public LeaderLinks(Loop loop, Transport transport, BooleanSupplier logIsNoBetter) {
+        this.logIsNoBetter = logIsNoBetter;
         this.loop = loop;
         this.transport = transport;
     }
@@ -125,7 +127,7 @@ public final class LeaderLinks {
             ready.clear();
             long sentMs = loop.nowMs();
             boolean quiet = lastBytes == 0;
-            boolean patient = stall.lasts(sentMs);
+            boolean patient = logIsNoBetter.getAsBoolean();
             ReplyArray room = new ReplyArray(lastBytes, asking.size());
             PollStreams.Builder poll =
                     PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
@@ -142,7 +144,7 @@ public final class LeaderLinks {
                     .whenComplete((reply, failure) -> loop.execute(() -> {
                         if (failure == null) {
                             answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
-                        } else if (!patient && stall.lasts(loop.nowMs())) {
+                        } else if (!patient && logIsNoBetter.getAsBoolean()) {
                             asking.stream().filter(members::contains).forEach(this::poll);
                         } else {
                             failed(asking, TarnException.from(failure));

@@ -166,6 +166,11 @@ public final class LogEnds {
         }
     }
 
+    /** See {@link LogStall}. */
+    public boolean stalls() {
+        return stall.lasts(resources.loop().nowMs());
+    }
+
     /** Asking them triples the questions, which a log that is merely busy must be spared. */
     private long askOthersAfterMs(long nowMs) {
         return stall.lasts(nowMs)

@@ -41,6 +41,7 @@ public final class PeerReader {
     private final LeaderLinks.@Nullable Link link;
 
     private Answer latest;
+    private long peerMovedMs;
     private @Nullable Lap lap;
 
     enum Ending {
@@ -66,6 +67,7 @@ public final class PeerReader {
         host = replica.host();
         this.activity = activity;
         latest = peer;
+        peerMovedMs = host.nowMs();
         backlogEnd = peer.position();
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
         link = leader && !host.embedded() ? replica.owner().leaderLinks().join(peer.address(), polled) : null;
@@ -155,6 +157,9 @@ public final class PeerReader {
         if (answer.reply().getDoublings() > replica.doublings()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "It has given up keys that this replica still keeps");
         }
+        if (answer.position() > latest.position()) {
+            peerMovedMs = host.nowMs();
+        }
         if (answer.reply().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
@@ -205,16 +210,20 @@ public final class PeerReader {
             onEnd.accept(Ending.COPIED);
         } else if (!leader && !replica.peers().inRegion().contains(address()) && isOutrun()) {
             onEnd.accept(Ending.OUTRUN);
-        } else if (!bulk && isStale(latest.reply()) && !host.logEnds().stall.lasts(host.nowMs())) {
+        } else if (!bulk && isStale(latest.reply()) && !host.logEnds().stalls()) {
             onEnd.accept(Ending.FAILED);
         } else {
             next();
         }
     }
 
-    /** By the leader's own figure, since the time that its chunk took to be stored here is not its fault. */
-    private static boolean isStale(StreamReply leader) {
-        return !leader.hasFreshMs() || -leader.getFreshMs() > Timing.STALE_MS;
+    /**
+     * By the leader's own figure, since the time that its chunk took to be stored here is not its fault. The log's records cost
+     * more CPU than a leader's chunks, so a server that is short of it puts up with more from a leader that still moves.
+     */
+    private boolean isStale(StreamReply leader) {
+        boolean patient = replica.owner().holdsStreamUp() && host.nowMs() - peerMovedMs <= Timing.STALE_MS;
+        return !leader.hasFreshMs() || -leader.getFreshMs() > (patient ? Timing.FAR_BEHIND_MS : Timing.STALE_MS);
     }
 
     /** True if the copy was under twice as fast as the stream. The backlog isn't judged, as the budget paces it. */

@@ -49,13 +49,13 @@ public final class StreamPuller {
         });
     }
 
-    /** Whether no other source would help a reader of the log, because the log is late for all, or this server is too slow. */
+    /** Whether no other source would help a reader of the log, because the log is late for all, or it leads and this server is too slow. */
     private boolean awaitsLog() {
         return replica.state() instanceof Leading
                 && replica.view().serving()
                 && !replica.predatesLoss()
                 && !States.lossReported(host.state().get(), replica.id().datasetId())
-                && (replica.isHeldUp()
+                && ((replica.isHeldUp() && replica.peers().isSelfHead())
                         || host.nowMs() - reviewedMs < host.logEnds().stall.reviewGapMs(host.nowMs()));
     }
 

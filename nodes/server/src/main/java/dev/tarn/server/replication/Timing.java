@@ -13,7 +13,7 @@ public final class Timing {
 
     static final long QUIET_POLL_TIMEOUT_MS = 1_700;
 
-    /** Added while the follower's own server finds the log late. The leader is then more likely busy than dead, and the log no better. */
+    /** Added while the follower's own server finds the log late, or is short of CPU. The leader is then more likely busy than dead, and the log no better. */
     static final long STALL_PATIENCE_MS = 2_000;
 
     /** A reader of the log lags by more at its beat only if it has missed one. */

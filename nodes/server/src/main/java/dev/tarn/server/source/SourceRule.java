@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * <ol>
  *   <li>the first replica ahead in line that is fresh;
  *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more, unless that is
- *       in another region and the stream has outrun a copy from there;
+ *       in another region and the stream has outrun a copy from there, or this one serves and that peer is stale;
  *   <li>else the log, for which an embedded reader has no right: it waits.
  * </ol>
  *
@@ -164,12 +164,14 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
         if (peer.position() <= replica.position() || lacksWrites(peer)) {
             return false;
         }
-        if (!(replica.state() instanceof Leading) || logAway()) {
+        if (logAway()) {
             return true;
         }
+        if (replica.view().serving()) {
+            // A stale peer is short of CPU or of a source, and would answer more slowly than the log does.
+            return canLead(peer);
+        }
         // Two that both make their way through the log gain nothing by taking turns to copy from each other.
-        return peer.reply().getServing()
-                && (!replica.view().serving()
-                        || peer.freshAsOfMs() > replica.view().freshAsOfMs() + Timing.STALE_MS);
+        return !(replica.state() instanceof Leading) || peer.reply().getServing();
     }
 }
