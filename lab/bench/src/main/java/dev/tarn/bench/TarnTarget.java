@@ -30,7 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import dev.tarn.protocol.KeyPlacement;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,6 +136,17 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     public PushResult push(int keys, LongFunction<byte[]> values, Compression when) {
         return writePush(keys, Corpus::key, values, when).commit();
+    }
+
+    /** Pushes so many values, under keys that all fall into the chosen partitions. */
+    public PushResult pushInto(IntPredicate partitions, int keys, LongFunction<byte[]> values) {
+        KeyPlacement placement = KeyPlacement.of(await(client.admin().describe(name)).getSpec());
+        long[] numbers = LongStream.iterate(0, number -> number + 1)
+                .filter(number -> partitions.test(placement.partition(Corpus.key(number))))
+                .limit(keys)
+                .toArray();
+        return writePush(keys, index -> Corpus.key(numbers[(int) index]), values, Compression.of(false))
+                .commit();
     }
 
     public Written writePush(Corpus corpus, long tag) {

@@ -79,6 +79,12 @@ final class ClientsBenchCommand extends Subcommand {
     @Option(names = "--server-mb", paramLabel = "N", description = "For lost-server: what each holds. Default: 500.")
     private int serverMb = LostServer.SERVER_MB;
 
+    @Option(
+            names = "--ballast-mb",
+            paramLabel = "N",
+            description = "For lost-server: what the lost one holds beyond that, unread. Default: 0.")
+    private int ballastMb;
+
     @Option(names = "--slices", description = "For wide: place the partitions in slices. Default: they are scattered.")
     private boolean slices;
 
@@ -129,8 +135,8 @@ final class ClientsBenchCommand extends Subcommand {
         if (parts.contains(Part.WIDE) && servers.stream().anyMatch(count -> count < SERVERS || count % SERVERS != 0)) {
             throw wrongUsage("For wide, --servers must be multiples of 3");
         }
-        if (serverMb < 20 || serverMb > 100_000) {
-            throw wrongUsage("--server-mb must be from 20 to 100,000");
+        if (serverMb < 20 || serverMb > 100_000 || ballastMb < 0 || ballastMb > 100_000) {
+            throw wrongUsage("--server-mb must be from 20 to 100,000, and --ballast-mb from 0 to 100,000");
         }
         if (parts.contains(Part.LOST_SERVER)
                 && (servers.size() > 1 || servers.stream().anyMatch(count -> count < 2))) {
@@ -150,7 +156,7 @@ final class ClientsBenchCommand extends Subcommand {
         figures.setAll((ObjectNode) Output.of(ClientsBench.run(dir, Layout.onFreePorts(regions, SERVERS), plan, out)));
         if (parts.contains(Part.LOST_SERVER)) {
             LostServer.Plan lost = new LostServer.Plan(
-                    servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(), serverMb, Math.max(0, peak), seed);
+                    servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(), serverMb, ballastMb, Math.max(0, peak), seed);
             LostServer.measure(lost, this::note, out).forEach(part -> figures.setAll((ObjectNode) Output.of(part)));
         }
         return figures;

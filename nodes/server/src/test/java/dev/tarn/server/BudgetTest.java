@@ -66,6 +66,19 @@ class BudgetTest {
     }
 
     @Test
+    void besideReadsThatItDoesNotHarmARebuildIsAtFullSpeedWithinThreeSeconds() {
+        Budget budget = new Budget(loop, false, STEP_BYTES);
+        load = Load.BUSY;
+        loop.repeat(500, () -> budget.adjust(load));
+        loop.runFor(5_000);
+        IntStream.range(0, 20).forEach(_ -> copy(budget, Use.REBUILD));
+        loop.runFor(3_000);
+        moved.clear();
+        loop.runFor(1_000);
+        assertThat(moved.get(Use.REBUILD)).isGreaterThan(700L * STEP_BYTES);
+    }
+
+    @Test
     void aServerWithSmallStepsSlowsDownFurther() {
         load = Load.SUFFERING;
         start(new Budget(loop, false, Resources.Sizes.forCores(1).bulkChunk()));

@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -41,9 +42,10 @@ public final class LostServer {
      * What to run.
      *
      * @param serverMb what each server holds
+     * @param ballastMb what the lost server holds beyond that, in a dataset that nobody reads
      * @param knownPeak in reads a second, which skips both searches; or 0
      */
-    public record Plan(int servers, int serverMb, double knownPeak, long seed) {}
+    public record Plan(int servers, int serverMb, int ballastMb, double knownPeak, long seed) {}
 
     /**
      * The rates are the whole region's keys a second.
@@ -86,11 +88,15 @@ public final class LostServer {
         }
     }
 
+    private final int ballastMb;
     private final Stage stage;
     private final Trials trials;
     private final TarnContender tarn;
+    /** The replicas that the dead server had. */
+    private long held;
 
-    private LostServer(Stage stage) throws IOException {
+    private LostServer(Stage stage, int ballastMb) throws IOException {
+        this.ballastMb = ballastMb;
         this.stage = stage;
         trials = stage.start(Store.TARN, stage.shape());
         tarn = stage.tarn();
@@ -112,7 +118,7 @@ public final class LostServer {
     public static List<Record> measure(Plan plan, Consumer<String> progress, Consumer<String> out) throws IOException {
         try (Stage stage =
                 new Stage(shape(plan.servers, plan.serverMb), new Stage.Settings(plan.seed, 0, null), progress)) {
-            return new LostServer(stage).measure(plan.knownPeak, out);
+            return new LostServer(stage, plan.ballastMb).measure(plan.knownPeak, out);
         }
     }
 
@@ -143,7 +149,14 @@ public final class LostServer {
     }
 
     private LocalNode killBusiest() {
+        trials.takeCores();
         LocalNode victim = tarn.setBusiestAside();
+        held = tarn.replicas().stream().filter(line -> line.contains(victim.name())).count();
+        if (ballastMb > 0) {
+            Cores.pinThisProcess(stage.cores().load());
+            held += tarn.addBallast(victim, Math.toIntExact(ballastMb * 1_000_000L / VALUE_BYTES));
+            stage.clearReadersCores();
+        }
         victim.kill();
         stage.note(victim.name() + " is dead");
         Uninterruptibles.sleepUninterruptibly(UNTIL_KNOWN_DEAD);
@@ -179,28 +192,66 @@ public final class LostServer {
         List<Integer> cpus = new ArrayList<>(stage.cores().background());
         cpus.add(stage.cores().servers().getLast());
         server.setOptions(PinnedCluster.FULL_SPEED.pinnedTo(Cores.list(cpus)));
-        long held = tarn.replicas().stream()
-                .filter(line -> line.contains(server.name()))
-                .count();
-        CompletableFuture<Double> seconds = CompletableFuture.supplyAsync(
-                () -> {
-                    tarn.start(server);
-                    await(() -> server.metrics().isPresent() && Meters.sum(server, "tarn_server_base_bytes_total") > 0);
-                    long startNanos = System.nanoTime();
-                    await(() -> Meters.sum(server, "tarn_server_replicas_serving") == held);
-                    return (System.nanoTime() - startNanos) / 1e9;
-                },
-                Thread.ofPlatform().daemon()::start);
-        Trial reads = trials.runUntil(readsPerSecond, seconds);
-        double megabytes = Meters.sum(server, "tarn_server_base_bytes_total") / 1e6;
+        Stopwatch watch = Stopwatch.createUnstarted();
+        Trial reads = trials.runBeside(readsPerSecond, PATIENCE, () -> {
+            tarn.start(server);
+            await(() -> server.metrics().isPresent() && Meters.sum(server, "tarn_server_base_bytes_total") > 0);
+            Timeline timeline = new Timeline(server, watch.start());
+            await(() -> timeline.serving() == held);
+            watch.stop();
+            stage.note(timeline.text());
+        });
+        double megabytes = (Meters.sum(server, "tarn_server_base_bytes_total") + ofStreams(server)) / 1e6;
         return new Rebuild(
                 Math.round(megabytes),
-                Math.round(megabytes / seconds.join()),
+                Math.round(megabytes * 1000 / watch.elapsed().toMillis()),
                 Math.round(fromLog(server) / 1e6),
                 reads.worst().p99Ms(),
                 reads.windows().stream()
                         .mapToLong(window -> window.failedReads())
                         .sum());
+    }
+
+    /** Where a rebuild stood in each second. */
+    private final class Timeline {
+        private final LocalNode server;
+        private final Stopwatch watch;
+        private final List<String> lines = new ArrayList<>();
+        private long nextSecond;
+
+        Timeline(LocalNode server, Stopwatch watch) {
+            this.server = server;
+            this.watch = watch;
+        }
+
+        /** The number of replicas that serve now. */
+        long serving() {
+            long serving = (long) Meters.sum(server, "tarn_server_replicas_serving");
+            double second = watch.elapsed().toMillis() / 1000.0;
+            if (second >= nextSecond) {
+                nextSecond = (long) second + 1;
+                lines.add(String.format(
+                        Locale.ROOT,
+                        "%.1f %.0f %.0f %.0f %d %.0f %.0f",
+                        second,
+                        Meters.sum(server, "tarn_server_base_bytes_total") / 1e6,
+                        fromLog(server) / 1e6,
+                        ofStreams(server) / 1e6,
+                        serving,
+                        Meters.sum(server, "tarn_server_budget_in_bytes_per_second") / 1e6,
+                        Meters.sum(tarn.anyLiving(), "tarn_server_budget_out_bytes_per_second") / 1e6));
+            }
+            return serving;
+        }
+
+        String text() {
+            return "Second, MB of bases, of those from the log, MB of streams, replicas that serve, its budget and a peer's in MB/s:\n"
+                    + String.join("\n", lines);
+        }
+    }
+
+    private static double ofStreams(LocalNode server) {
+        return Meters.sum(server, "tarn_server_stream_bytes_total", "source=\"copy");
     }
 
     private static double fromLog(LocalNode server) {

@@ -35,6 +35,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             fanOut("fan-out-1x15KB-polling", 1, Trait.TLS, Trait.POLLING),
             fanOut("fan-out-2x15KB-polling", 2, Trait.TLS, Trait.POLLING),
             fanOut("fan-out-1x15KB-mtu1500", 1, Trait.TLS, Trait.WIRED),
+            LostServer.shape(LostServer.SERVERS, LostServer.SERVER_MB),
             mainJob("self-check", Trait.AGAINST_ITSELF),
             // A leader and a follower of each partition, on four cores in all.
             new Shape("small", 2, 50, 1024, 200_000, Set.of(Trait.RELOADS, Trait.ONE_REGION)),

@@ -6,6 +6,7 @@ import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
+import dev.tarn.proto.RegionPlacement;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tarn with three regions of log, read through the Java client. */
@@ -73,6 +76,22 @@ final class TarnContender implements Contender {
                 Collections.max(living, Comparator.comparingDouble(node -> Meters.sum(node, "tarn_read_keys_total")));
         living.remove(busiest);
         return busiest;
+    }
+
+    /** Gives a server and its neighbours so many more values, in a dataset whose other partitions stay empty. Returns its replicas of that. */
+    long addBallast(LocalNode server, int keys) {
+        try (TarnTarget ballast = new TarnTarget(cluster.config(), PinnedCluster.REGION, "ballast", 0, List.of())) {
+            ballast.create(tarn.placement(PinnedCluster.REGION).getPartitionsCount());
+            RegionPlacement placement = ballast.placement(PinnedCluster.REGION);
+            IntPredicate holds = partition ->
+                    placement.getPartitions(partition).getReplicasList().contains(server.name());
+            ballast.pushInto(holds, keys, number -> corpus.value(number, 1));
+            return IntStream.range(0, placement.getPartitionsCount()).filter(holds).count();
+        }
+    }
+
+    LocalNode anyLiving() {
+        return living.getFirst();
     }
 
     void start(LocalNode node) {

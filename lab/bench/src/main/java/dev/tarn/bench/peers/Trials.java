@@ -1,6 +1,7 @@
 package dev.tarn.bench.peers;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.WindowReport;
@@ -34,6 +35,8 @@ final class Trials {
     /** Gently, since a server's compiler shares its one core, and gets only the time that reads leave. */
     private static final List<Double> WARM_UP_SHARES = List.of(0.125, 0.25, 0.5, 0.75);
 
+    private static final Duration UNTIL_BUSY = Duration.ofSeconds(2);
+
     private static final int JVM_WARM_UP_SECONDS = 5;
     /** The drivers' threads end with the run, and take their CPU time with them. */
     private static final Duration LAST_SAMPLE_LEAD = Duration.ofMillis(200);
@@ -50,7 +53,7 @@ final class Trials {
     private boolean warm;
 
     /** @param observer runs on a thread of its own, from the start of the first window */
-    private record Plan(Workload load, boolean reloads, boolean mayGiveUp, Runnable observer) {}
+    private record Plan(Workload load, boolean reloads, boolean mayGiveUp, Consumer<Load> observer) {}
 
     Trials(
             Contender store,
@@ -76,13 +79,13 @@ final class Trials {
             return warmUp(readsPerSecond);
         }
         return onServersCores(new Plan(
-                workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true, () -> {}));
+                workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true, _ -> {}));
     }
 
     /** A whole trial, which goes to its end however slow it is. */
     Trial runToEnd(double readsPerSecond) {
         return onServersCores(new Plan(
-                workload.at(readsPerSecond, RELOAD_RUN_SECONDS), shape.has(Shape.Trait.RELOADS), false, () -> {}));
+                workload.at(readsPerSecond, RELOAD_RUN_SECONDS), shape.has(Shape.Trait.RELOADS), false, _ -> {}));
     }
 
     /** Runs the step to its end, and describes it. The store's first step follows a warm-up. */
@@ -91,12 +94,12 @@ final class Trials {
         warmUpFor(readsPerSecond);
         if (!step.profile()) {
             List<Trial> trials = step.run(rate -> onServersCores(
-                    new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, () -> {})));
+                    new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, _ -> {})));
             return trials.stream().map(this::describeFully).collect(Collectors.joining("\n"));
         }
         Workload load = workload.at(readsPerSecond, step.seconds());
         try (Profile profile = new Profile(scratch.resolve("perf.data"), cores.servers())) {
-            Trial trial = onServersCores(new Plan(load, step.push(), false, profile::begin));
+            Trial trial = onServersCores(new Plan(load, step.push(), false, _ -> profile.begin()));
             List<ProcessHandle> jvms = store.runsOnJvm() ? store.servers() : List.of();
             return describeFully(trial) + "\n"
                     + profile.describe(jvms, step.seconds(), readsPerSecond * shape.batchKeys());
@@ -110,17 +113,16 @@ final class Trials {
         }
     }
 
-    /** Whole windows, however slow they are, until something has ended. The servers keep their cores in between. */
-    Trial runUntil(double readsPerSecond, Future<?> end) {
-        takeCores();
-        List<WindowReport> windows = new ArrayList<>();
-        do {
-            Trial trial = measure(new Plan(workload.at(readsPerSecond, Load.WINDOW_SECONDS), false, false, () -> {}));
-            progress.accept(describe(trial));
-            trial.requireRightAnswers();
-            windows.addAll(trial.windows());
-        } while (!end.isDone());
-        return new Trial(windows);
+    /** Reads without a break while a job runs, in whole windows, however slow they are. The job begins once the servers are busy. */
+    Trial runBeside(double readsPerSecond, Duration most, Runnable job) {
+        return onServersCores(new Plan(workload.at(readsPerSecond, (int) most.toSeconds()), false, false, load -> {
+            try {
+                Uninterruptibles.sleepUninterruptibly(UNTIL_BUSY);
+                job.run();
+            } finally {
+                load.endWithWindow();
+            }
+        }));
     }
 
     private String describeFully(Trial trial) {
@@ -132,7 +134,7 @@ final class Trials {
         pinCompilers(cores.load());
         try {
             return onServersCores(new Plan(
-                    workload.at(readsPerSecond, store.runsOnJvm() ? JVM_WARM_UP_SECONDS : 1), false, false, () -> {}));
+                    workload.at(readsPerSecond, store.runsOnJvm() ? JVM_WARM_UP_SECONDS : 1), false, false, _ -> {}));
         } finally {
             pinCompilers(cores.background());
         }
@@ -197,7 +199,7 @@ final class Trials {
         FutureTask<CpuSample> last = load.at(length.minus(LAST_SAMPLE_LEAD), () -> CpuSample.take(store.servers()));
         FutureTask<Duration> reload = load.at(Duration.ZERO, () -> reloads ? reloadBeside(load) : Duration.ZERO);
         FutureTask<Boolean> observer = load.at(Duration.ZERO, () -> {
-            plan.observer.run();
+            plan.observer.accept(load);
             return true;
         });
         List<Integer> cpus = Stream.concat(cores.servers().stream(), cores.readers().stream())
@@ -249,7 +251,7 @@ final class Trials {
         return ended.resultNow();
     }
 
-    private void takeCores() {
+    void takeCores() {
         for (int i = 0; i < store.servers().size(); i++) {
             Cores.pin(store.servers().get(i), cores.ofServer(i, store.servers().size()));
         }

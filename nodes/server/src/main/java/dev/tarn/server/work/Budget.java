@@ -124,7 +124,7 @@ public final class Budget {
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
             case BUSY ->
-                Math.min(bytesPerSecond + bytesPerSecond / (isNearHarm() ? 16 : 4), Math.max(cautious, 2 * used));
+                Math.min(bytesPerSecond + growth(), Math.max(cautious, 2 * used));
             case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) * (suffered ? 2 : 3) / 4;
         };
         harmfulBytesPerSecond = load == Load.SUFFERING && !suffered ? used : harmfulBytesPerSecond;
@@ -140,8 +140,14 @@ public final class Budget {
         return usedBytesPerSecond() > floor() * 3 / 2;
     }
 
-    private boolean isNearHarm() {
-        return bytesPerSecond > harmfulBytesPerSecond * 2 / 3 && bytesPerSecond < harmfulBytesPerSecond * 9 / 8;
+    /** A partition lacks a replica until its rebuild ends, so that doubles its rate while no harm is in sight. A push has time. */
+    private long growth() {
+        double shareOfHarm = (double) bytesPerSecond / Math.max(1, harmfulBytesPerSecond);
+        if (shareOfHarm > 2.0 / 3 && shareOfHarm < 9.0 / 8) {
+            return bytesPerSecond / 16;
+        }
+        boolean rebuilding = usesSinceAdjusted.contains(Use.REBUILD) || usesSinceAdjusted.contains(Use.ENDANGERED);
+        return rebuilding && (shareOfHarm < 1.0 / 3 || shareOfHarm > 2) ? bytesPerSecond : bytesPerSecond / 4;
     }
 
     private long floor() {
