@@ -2,16 +2,21 @@
 import argparse
 import json
 import pathlib
+import re
+import tomllib
 import uuid
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=pathlib.Path)
 parser.add_argument("--host", required=True, help="with {} for a machine's number")
 parser.add_argument("--data", required=True)
-for name, default in dict(servers=1500, server_machines=48, logs=12, generators=23, partitions=7500, recorded=2000, keys=1_200_000,
-                          reads=900, writes=1500, port=7000).items():
+parser.add_argument("--plan", required=True, type=pathlib.Path)
+for name, default in dict(servers=300, server_machines=30, logs=3, port=7000).items():
     parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
 a = parser.parse_args()
+plan_text = a.plan.read_text()
+plan = tomllib.loads(plan_text)
+a.generators = plan["generators"]
 REGIONS = ["east", "central", "west"]
 machines, nodes = [], []
 
@@ -50,22 +55,10 @@ for n in nodes:
     text += 'listen = "0.0.0.0"\n' if not a.host.startswith("127.") else ""
 a.folder.mkdir(parents=True, exist_ok=True)
 (a.folder / "cluster.toml").write_text(text)
-(a.folder / "machines.json").write_text(json.dumps(dict(machines=machines, pushers=3 * a.generators)))
-load = f"keys = {a.keys}\npartitions = {a.partitions}\nvalue_bytes = 15360\nbatch_keys = 100\nskew = 0.8\nwarmup_seconds = 40\n"
-(a.folder / "plan.toml").write_text(f"""generators = {a.generators}
-clients = {3 * a.generators}
-recorded_partitions = {a.recorded}
-recorded_keys = 50_000
-recorded_rate = 60
-[seconds]
-steady = 20
-rollout = 110
-pause = 30
-drain = 70
-restored = 20
-loss = 50
-[load]
-{load}reads_per_second = {a.reads}
-writes_per_second = {a.writes}
-""")
-(a.folder / "echo.toml").write_text(f"{load}reads_per_second = {a.reads / a.generators / 4}\nseconds = 300\n")
+(a.folder / "machines.json").write_text(json.dumps(dict(machines=machines, pushers=3 * a.generators, plan=plan)))
+(a.folder / "plan.toml").write_text(plan_text)
+# The floor beside the drill sends a quarter of its reads.
+load = re.sub(r"(?m)^\w+_per_second.*\n", "", plan_text.partition("[load]\n")[2])
+(a.folder / "echo.toml").write_text(
+    f"{load}reads_per_second = {plan['load']['reads_per_second'] / a.generators / 4}\nseconds = {sum(plan['seconds'].values())}\n")
+print(len(machines), "machines:", ", ".join(f"{sum(m['kind'] == kind for m in machines)} {kind}" for kind in dict.fromkeys(m["kind"] for m in machines)))

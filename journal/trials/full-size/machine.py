@@ -1,4 +1,4 @@
-"""One machine's part: machine.py FOLDER NUMBER OUT start | prepare | drill UNIX-TIME | look | pack."""
+"""One machine's part: machine.py FOLDER NUMBER OUT whole UNIX-TIME, or its steps: start | prepare | drill UNIX-TIME | look | pack | stop."""
 import collections
 import datetime
 import gzip
@@ -22,16 +22,20 @@ me = layout["machines"][number]
 cluster, plan, pushers = str(folder / "cluster.toml"), str(folder / "plan.toml"), f"-Dpushers={layout['pushers']}"
 work = pathlib.Path(os.environ.get("TMPDIR", "/var/tmp")) / f"{folder.name}-{number}"
 work.mkdir(parents=True, exist_ok=True)
+out.mkdir(parents=True, exist_ok=True)
+CONNECT_SECONDS, READ_BACK_SECONDS = 30, int(os.environ.get("READ_BACK_SECONDS", 120))
 METRICS = re.compile(r"^(tarn_ready|tarn_server_(?:base_bytes_total|stream_bytes_total|replicas|replicas_serving|lag_ms|control_lag_ms"
                      r"|budget_in_bytes_per_second)|tarn_read_(?:keys|requests|shed)_total|jvm_gc_pause_seconds_sum|tarn_log_copies_behind"
                      r"|tarn_controller_(?:rebuilds|servers_up|partitions_unserved))(?:\{.*\})? (\S+)$", re.M)
 BUCKETS = re.compile(r'^tarn_read_latency_seconds_bucket\{.*le="([^"]+)".*\} (\S+)$', re.M)
+children = {}
 
 
 def spawn(name, command, **env):
     child = subprocess.Popen(command, env=os.environ | env, stdin=subprocess.DEVNULL, stdout=open(work / f"{name}.log", "a"),
                              stderr=subprocess.STDOUT)
     (work / f"{name}.pid").write_text(str(child.pid))
+    children[name] = child
     return child
 
 
@@ -79,6 +83,26 @@ def drill():
         tarn("conduct", "bench", "drill", "conduct", plan, "--out", str(out), *when, opts=pushers)
     else:
         spawn("faults", [sys.executable, __file__, *sys.argv[1:4], "faults"])
+
+
+def whole():
+    """All steps, timed by second 0 alone. The nodes stay until the generators have read everything back."""
+    zero, plan = int(sys.argv[5]), layout["plan"]
+    end = zero + sum(plan["seconds"].values())
+    try:
+        start()
+        if me["kind"] in ("generator", "conductor"):
+            while tarn("status", "dataset", "list").wait() != 0 and time.time() < zero:
+                time.sleep(2)
+            prepare()
+        time.sleep(max(0, zero - plan["load"]["warmup_seconds"] - CONNECT_SECONDS - time.time()))
+        drill()
+        while time.time() < end + READ_BACK_SECONDS and (me["nodes"] or any(
+                children[name].poll() is None for name in ("generator", "floor", "conduct") if name in children)):
+            time.sleep(1)
+        pack()
+    finally:
+        stop()
 
 
 def faults():
@@ -174,7 +198,7 @@ def pack():
     room = 400_000 // len(logs)
     logs = {name: text if len(text) < room else text[:room // 2] + f"\n[{len(text)} in all]\n" + text[-room // 2:] for name, text in logs.items()}
     with gzip.open(out / "machine.json.gz", "wt") as file:
-        json.dump(dict(me=me, zero=read(work / "zero"), rows=rows, series=series, logs=logs), file)
+        json.dump(dict(me=me, seconds=layout["plan"]["seconds"], zero=read(work / "zero"), rows=rows, series=series, logs=logs), file)
 
 
 def stop():

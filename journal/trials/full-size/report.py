@@ -1,6 +1,7 @@
 """report.py FOLDER prints each phase's tail, and what the machines did until 90% had finished."""
 import collections
 import gzip
+import itertools
 import json
 import pathlib
 import re
@@ -13,7 +14,9 @@ zero = int(next(m["zero"] for m in machines if m["zero"]))
 servers = [(m, name, s) for m in of("server") for name, s in m["series"].items()]
 stamps = lambda text, words: [int(ms) / 1000 for ms in re.findall(rf"^@(\d+) {words}", text, re.M)]
 nearest = lambda rows, t: min(rows, key=lambda row: abs(row["t"] - t))
-DEATHS, RESTORED, LOSS = 163, 230, 250
+seconds = machines[0]["seconds"]
+START = dict(zip([*seconds, "end"], itertools.accumulate(seconds.values(), initial=0)))
+DEATHS, LOSS, END = START["drain"] + 3, START["loss"], START["end"]
 
 
 def use(m, start, end):
@@ -23,7 +26,8 @@ def use(m, start, end):
     own = {name: max(0, ticks - a["processes"].get(name, 0)) for name, ticks in b["processes"].items()}
     rig = sum(own.pop(name, 0) for name in ("sampler", "echo", "floor"))
     share = lambda ticks: 100 * ticks / max(1, sum(cpu))
-    link = [(y - x) / seconds / 1e6 for x, y in zip(a["net"]["cluster0"], b["net"]["cluster0"])]
+    name = max(b["net"], key=lambda name: (name != "lo", sum(b["net"][name])))
+    link = [(y - x) / seconds / 1e6 for x, y in zip(a["net"][name], b["net"][name])]
     return dict(tarn=share(sum(own.values())), tunnel=share(user + nice + system + irq + soft - sum(own.values()) - rig), rig=share(rig),
                 stolen=share(steal), disk=share(io), idle=share(idle), mb_in=link[0], mb_out=link[1],
                 disk_busy=(b["disk"][2] - a["disk"][2]) / seconds / 10, mb_disk=(b["disk"][1] - a["disk"][1]) * 512 / seconds / 1e6)
@@ -85,7 +89,7 @@ def main():
         print(f"\n== Push {number}")
         if not (starts := stamps(text, "begin")):
             continue
-        start, served = starts[0], (stamps(text, "served") or [zero + 300])[0]
+        start, served = starts[0], (stamps(text, "served") or [zero + END])[0]
         print(re.sub(r"@(\d+)", lambda at: f"{int(at[1]) / 1000 - start:6.1f}", text))
         for title, words in (("Pushers begin", f"writing {number}"), ("Pushers have written", f"written {number}")):
             phase(title, start, [(t, m) for m in of("generator") for t in stamps(m["logs"]["pusher"], words)[:1]])
@@ -95,9 +99,9 @@ def main():
         phase("Clients know the version", (stamps(text, "state SEALED") or [start])[0], seen)
     grown = [(p, m) for m, _, s in servers if (p := points(s, "tarn_server_replicas_serving", zero + DEATHS, zero + LOSS)) and p[-1][1] > p[0][1]]
     phase("Rebuilds", zero + DEATHS, [(next(t for t, v in p if v == p[-1][1]), m) for p, m in grown], ["east", "central"])
-    lags = [(p, m) for m, _, s in servers if len(p := points(s, "tarn_server_lag_ms", zero + LOSS, zero + 300)) > 10]
+    lags = [(p, m) for m, _, s in servers if len(p := points(s, "tarn_server_lag_ms", zero + LOSS, zero + END)) > 10]
     phase("Lag is under 3 s after the loss", zero + LOSS, [(max([zero + LOSS] + [t + 2 for t, v in p if v > 3000]), m) for p, m in lags], ["east", "central"])
-    for title, start, end in (("Steady", 0, 20), ("Push", 20, 60), ("After the swap", 110, 130), ("Lost region", 270, 300)):
+    for title, start, end in (("Steady", 0, START["rollout"]), ("Rollout", START["rollout"], START["pause"]), ("Lost region", LOSS, END)):
         print(f"\n{title}, seconds {start} to {end}")
         show_use(zero + start, zero + end, ["east", "central"])
         in_server(zero + start, zero + end)
