@@ -14,6 +14,7 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.RegionPlacement;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.View;
 import dev.tarn.push.AsOf;
@@ -32,7 +33,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
-import dev.tarn.protocol.KeyPlacement;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -140,7 +140,8 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** Pushes so many values, under keys that all fall into the chosen partitions. */
     public PushResult pushInto(IntPredicate partitions, int keys, LongFunction<byte[]> values) {
-        KeyPlacement placement = KeyPlacement.of(await(client.admin().describe(name)).getSpec());
+        KeyPlacement placement =
+                KeyPlacement.of(await(client.admin().describe(name)).getSpec());
         long[] numbers = LongStream.iterate(0, number -> number + 1)
                 .filter(number -> partitions.test(placement.partition(Corpus.key(number))))
                 .limit(keys)

@@ -156,7 +156,11 @@ final class ClientsBenchCommand extends Subcommand {
         figures.setAll((ObjectNode) Output.of(ClientsBench.run(dir, Layout.onFreePorts(regions, SERVERS), plan, out)));
         if (parts.contains(Part.LOST_SERVER)) {
             LostServer.Plan lost = new LostServer.Plan(
-                    servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(), serverMb, ballastMb, Math.max(0, peak), seed);
+                    servers.isEmpty() ? LostServer.SERVERS : servers.getFirst(),
+                    serverMb,
+                    ballastMb,
+                    Math.max(0, peak),
+                    seed);
             LostServer.measure(lost, this::note, out).forEach(part -> figures.setAll((ObjectNode) Output.of(part)));
         }
         return figures;

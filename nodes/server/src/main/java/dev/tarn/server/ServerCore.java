@@ -312,10 +312,10 @@ public final class ServerCore implements CallHandler {
         FairExecutor.giveWay(resources.slowWork(), giveWay);
         // Copies at the budget's floor would take as much if the controller admitted fewer.
         strained = slowed || (lagging && copying);
-        Budget.Load load =
-                slowed || lagging ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
-        // An empty server refuses its gets, and sparing those would only keep it empty.
-        inbound.adjust(replicas.anyServing() ? load : Budget.Load.IDLE);
+        // An empty server only refuses its gets.
+        boolean read = lastReadP99Micros > 0 && replicas.anyServing();
+        Budget.Load load = slowed || lagging ? Budget.Load.SUFFERING : read ? Budget.Load.BUSY : Budget.Load.IDLE;
+        inbound.adjust(load);
         outbound.adjust(load);
         embedded.adjust(load, copying);
         replicas.shareRoom();

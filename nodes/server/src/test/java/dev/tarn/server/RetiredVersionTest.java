@@ -34,11 +34,18 @@ class RetiredVersionTest {
             rig.pushVersion(3, rows, "a");
 
             for (int step = 0; step < 200; step++) {
-                rig.append(Rig.record(keys.next()).setPut(ByteString.copyFrom(row)).setSchemaFingerprint(codec.schemas().fingerprint(1)));
+                rig.append(Rig.record(keys.next())
+                        .setPut(ByteString.copyFrom(row))
+                        .setSchemaFingerprint(codec.schemas().fingerprint(1)));
                 rig.loop.runFor(200);
                 assertThat(slow.replica().getLagMs()).isLessThan(Timing.STALE_MS);
             }
-            assertThat(rig.server("a").meters.get("tarn.server.skipped.records").counter().count()).isZero();
+            assertThat(rig.server("a")
+                            .meters
+                            .get("tarn.server.skipped.records")
+                            .counter()
+                            .count())
+                    .isZero();
             assertThat(slow.replica().getReadyPushesList()).contains(3L);
         }
     }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -151,7 +150,9 @@ public final class LostServer {
     private LocalNode killBusiest() {
         trials.takeCores();
         LocalNode victim = tarn.setBusiestAside();
-        held = tarn.replicas().stream().filter(line -> line.contains(victim.name())).count();
+        held = tarn.replicas().stream()
+                .filter(line -> line.contains(victim.name()))
+                .count();
         if (ballastMb > 0) {
             Cores.pinThisProcess(stage.cores().load());
             held += tarn.addBallast(victim, Math.toIntExact(ballastMb * 1_000_000L / VALUE_BYTES));

@@ -86,7 +86,9 @@ final class TarnContender implements Contender {
             IntPredicate holds = partition ->
                     placement.getPartitions(partition).getReplicasList().contains(server.name());
             ballast.pushInto(holds, keys, number -> corpus.value(number, 1));
-            return IntStream.range(0, placement.getPartitionsCount()).filter(holds).count();
+            return IntStream.range(0, placement.getPartitionsCount())
+                    .filter(holds)
+                    .count();
         }
     }
 

@@ -74,7 +74,9 @@ public final class Bases {
 
     /** The deltas of its version go first. */
     private void retire(HostedBase base) {
-        if (replica.hostedStream().filter(stream -> base.store().filter(stream.deltas::restOn).isPresent()).isPresent()) {
+        if (replica.hostedStream()
+                .filter(stream -> base.store().filter(stream.deltas::restOn).isPresent())
+                .isPresent()) {
             replica.life().after(DELTAS_GONE_MS, () -> retire(base));
             return;
         }

@@ -13,6 +13,7 @@ import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
+import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -21,10 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import dev.tarn.store.base.Base;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +119,8 @@ public final class HostedDeltas {
                         open.values().stream().map(deltas -> deltas.layers().beneath()),
                         working ? jobsGoal.wanted().values().stream() : Stream.empty())
                 .anyMatch(beneath -> base.equals(beneath.base())
-                        || (beneath.checkpoint() != null && base.equals(beneath.checkpoint().rows())));
+                        || (beneath.checkpoint() != null
+                                && base.equals(beneath.checkpoint().rows())));
     }
 
     List<StreamStore> stores() {

@@ -88,7 +88,10 @@ public final class Replicas {
         Resources resources = host.resources();
         donorSpeeds = new DonorSpeeds(resources.loop());
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
-        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport(), () -> holdsStreamUp || host.logEnds().stalls());
+        leaderLinks = new LeaderLinks(
+                resources.loop(),
+                resources.live().transport(),
+                () -> holdsStreamUp || host.logEnds().stalls());
         recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
         sweeper = new Sweeper(
                 host,

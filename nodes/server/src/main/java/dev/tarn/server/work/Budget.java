@@ -123,8 +123,7 @@ public final class Budget {
         long cautious = 2 * floor();
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
-            case BUSY ->
-                Math.min(bytesPerSecond + growth(), Math.max(cautious, 2 * used));
+            case BUSY -> Math.min(bytesPerSecond + growth(), Math.max(cautious, 2 * used));
             case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) * (suffered ? 2 : 3) / 4;
         };
         harmfulBytesPerSecond = load == Load.SUFFERING && !suffered ? used : harmfulBytesPerSecond;
