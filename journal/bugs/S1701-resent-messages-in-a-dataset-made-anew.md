@@ -17,3 +17,5 @@ That also covers a feed that was forgotten since the backup, and a dataset that 
 `SlowRestoreIT` has a feed of files on real processes. The script passed once.
 
 Three tests wrote to a new dataset whose backup had a feed, and were now refused. Two in `SlowRestoreIT` write other keys than the feed's, and now say `--separate-keys`. `MoveFromKafkaIT` says `--caught-up`. None of their assertions changed.
+
+**Not run with the fix.** `StoredReleasesIT`, `RollingUpgradeIT`, `FeedModelIT`, whose restores were adapted, and most tests that restore no feed. The first was stopped for lack of time, and had not failed by then.
