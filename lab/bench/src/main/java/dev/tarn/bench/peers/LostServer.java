@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Finds the highest rate that a region of one-core servers holds, and then that with its busiest server dead. That server then
@@ -148,14 +149,17 @@ public final class LostServer {
     }
 
     private LocalNode killBusiest() {
-        trials.takeCores();
         LocalNode victim = tarn.setBusiestAside();
         held = tarn.replicas().stream()
                 .filter(line -> line.contains(victim.name()))
                 .count();
         if (ballastMb > 0) {
-            Cores.pinThisProcess(stage.cores().load());
+            // Nothing is measured meanwhile.
+            List<Integer> all = Stream.concat(stage.cores().servers().stream(), stage.cores().others().stream()).toList();
+            Cores.pinThisProcess(all);
+            tarn.pinAll(all);
             held += tarn.addBallast(victim, Math.toIntExact(ballastMb * 1_000_000L / VALUE_BYTES));
+            tarn.makeWayForLoad();
             stage.clearReadersCores();
         }
         victim.kill();

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tarn with three regions of log, read through the Java client. */
@@ -90,6 +91,16 @@ final class TarnContender implements Contender {
                     .filter(holds)
                     .count();
         }
+    }
+
+    void pinAll(List<Integer> cpus) {
+        Stream.concat(cluster.measured().stream(), cluster.support().stream())
+                .flatMap(node -> node.process().stream())
+                .forEach(process -> Cores.pin(process, cpus));
+    }
+
+    void makeWayForLoad() {
+        cluster.makeWayForLoad();
     }
 
     LocalNode anyLiving() {

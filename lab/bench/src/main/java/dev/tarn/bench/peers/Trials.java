@@ -250,7 +250,7 @@ final class Trials {
         return ended.resultNow();
     }
 
-    void takeCores() {
+    private void takeCores() {
         for (int i = 0; i < store.servers().size(); i++) {
             Cores.pin(store.servers().get(i), cores.ofServer(i, store.servers().size()));
         }
