@@ -22,6 +22,6 @@ It needs Linux, JDK 25 in `JAVA_HOME`, Python 3.11 and `tarn`'s usual tools. Eac
 |---|---|---|
 | 3 × 300 | `--plan lab/verify/drills/many-machines.toml` | 133 of 4 cores |
 | 3 × 1,500 | `--plan journal/trials/full-size/full-size.toml --servers 1500 --server-machines 48 --logs 12` | 253 of 8 cores |
-| 3 × 6, to try the scripts | `--plan journal/trials/full-size/small.toml --servers 6 --server-machines 6 --logs 1 --host 127.0.0.1{}` | 28, as processes of one machine. |
+| 3 × 4, to try the scripts | `--plan journal/trials/full-size/small.toml --servers 4 --server-machines 4 --logs 1 --host 127.0.0.1{}` | 22, as processes of one machine, with `TARN_CROWDED=1` |
 
 In place of `whole`, its steps can be run one by one: `start`, `prepare`, `drill SECOND-0`, `pack` and `stop`. `look` prints how a machine stands.
