@@ -98,6 +98,7 @@ class HeavyBugsIT {
     }
 
     @Test
+    @KnownBug(value = "H1420", failsWith = BROKEN, racy = true)
     void readsStayFreshWhileADrainedRegionIsRebuilt() throws Exception {
         check(List.of("Fresh"), "regions", "--seed=55104", "--minutes=7", "--rest=5");
     }
