@@ -1,4 +1,4 @@
-# H1420: reads lagged by over 10 s while replicas moved on full cores
+# H1420: reads lagged by over 10 s while replicas moved on full cores (open)
 
 **Found by** [the last check](../last-check-0.5.0.md), which a model made.
 
@@ -21,5 +21,28 @@ cuts the budgets, rests the spare threads, keeps the replica with its source, an
 **Tests.** `LiveFirstTest`, and `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt`, which CI skips. Its command ran once after the fix, at `--rate .62` on five cores that other tests shared, with a load average of 309.
 Fresh held in all 153,785 steady reads, so its assertions passed. But single replicas of healthy regions still lagged by up to 13.2 s for some seconds, and clients read others. One read and three writes ended late.
 
-**What is left.** Most of those replicas had left a stale leader to copy from a peer that was itself 4 to 7 s behind, and that took up to 3 s to answer. [`no-stale-donor.patch`](../trials/no-stale-donor.patch) sends them to the log.
-It compiles, and has not been run. Try it in the simulation and then in this command.
+Most of those replicas had left a stale leader to copy from a peer that was itself 4 to 7 s behind. The guess was that this was the cause, and a patch sent them to the log.
+
+## The second look
+
+That patch did not cure it: with it the lag reached 12.6, 9.8 and 14.6 s in three runs. So each lagging replica logged its state every second, and all servers were profiled in spans of 5 s. That showed two causes.
+
+1. **A retired base stopped the stream.** A base was closed by one job on the spare threads, and its version's deltas were taken off the stream by another. In between, each chunk failed with "The version's files are closed",
+   if folding it needed a pushed row, as every write of an ordered dataset does. The replica blamed its source and tried the next. That gap is usually a millisecond, but spare threads rest on full cores,
+   so the first fix made it up to 10 s. A base now waits for its deltas to go (`RetiredVersionTest`).
+2. **Followers took on their leader's work when they could least afford it.** Checking and encoding the log's records took ten times the samples of storing a leader's chunks, folds aside. Once all servers were short of CPU, leaders passed 2.5 s and both followers
+   turned to the log. A held-up reader of the log never looked for a leader again. All replicas past 9 s in that run were such followers. Now a server that holds any stream up waits longer for a poll, stays up to 5 s with a leader that still moves,
+   and goes back to a fresh one (`LiveFirstTest`).
+
+| The command above with `--minutes 1.5 --rate .625`, one run each | Highest lag in the regions that were not drained, s |
+|---|--:|
+| Before | 9.2 |
+| No stale donors | 12.6; 9.8; 14.6 under the profiler |
+| And the second cure | 8.6 by that cause, and 10.2 by the first |
+
+Detaching the deltas at once, on the loop, was rejected: a read that had already taken the old version could see a position without its fold.
+The rule about donors was kept, since it is shorter than the one that it replaced, but no run shows a gain from it.
+
+**It stays open.** `HeavyBugsIT`'s case is written for eight cores, and only five were free. On those it is an overload by 1.6 times, and with both cures it failed: 624 values broke Fresh in 32,729 steady reads, all during the drain, with lags up to 33 s.
+A server then has a fifth of a core, and its stream's threads get about a third of that. The rest goes to reads, the loop and the compiler, since threads aren't ranked in a crowded cluster. Next, run it on eight cores, and remove its `@KnownBug` only if that passes.
+A base that is found damaged is still closed at once, and can stop its stream in the same way until a spare thread runs.

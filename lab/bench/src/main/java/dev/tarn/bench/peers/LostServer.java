@@ -155,7 +155,8 @@ public final class LostServer {
                 .count();
         if (ballastMb > 0) {
             // Nothing is measured meanwhile.
-            List<Integer> all = Stream.concat(stage.cores().servers().stream(), stage.cores().others().stream()).toList();
+            List<Integer> all = Stream.concat(stage.cores().servers().stream(), stage.cores().others().stream())
+                    .toList();
             Cores.pinThisProcess(all);
             tarn.pinAll(all);
             held += tarn.addBallast(victim, Math.toIntExact(ballastMb * 1_000_000L / VALUE_BYTES));
