@@ -18,10 +18,10 @@ import java.util.concurrent.locks.LockSupport;
  * wakes a thread that does nothing else. Each network thread has its own instance. See journal/core-alarm.md.
  */
 final class CoreAlarm {
-    /** Setting the alarm costs about 10 µs in a virtual machine. */
-    private static final long PUT_OFF_EVERY_NANOS = 600_000;
+    /** Setting the alarm costs about 10 µs in a virtual machine, so it is put off only when it is nearly due. */
+    private static final long PUT_OFF_EVERY_NANOS = 1_000_000;
 
-    private static final long ALARM_NANOS = 1_200_000;
+    private static final long ALARM_NANOS = 1_400_000;
 
     /** The kernel may choose a thread of lower rank again. */
     private static final int RINGS = 4;

@@ -34,7 +34,7 @@ class CoreAlarmTest {
         getsForASecond(100_000, () -> {});
         dueNanos.subList(0, dueNanos.size() - 1).clear();
         getsForASecond(100_000, () -> assertThat(dueNanos.getLast() - nowNanos).isBetween(500_000L, 1_500_000L));
-        assertThat(dueNanos).hasSizeLessThan(2000);
+        assertThat(dueNanos).hasSizeLessThan(1100);
     }
 
     @Test
