@@ -21,9 +21,8 @@ final class Part {
 
     final int priority;
     final int[] groups;
-    int size;
     /** In all its groups. */
-    int keys;
+    final int keys;
 
     long sentMs;
     long sentNanos;
@@ -49,11 +48,12 @@ final class Part {
     /** Whether it may have to wait for a handshake. */
     boolean connecting;
 
-    Part(KnownReplica replica, int place, int priority, int groupCount) {
+    Part(KnownReplica replica, int place, int priority, int[] groups, int keys) {
         this.place = place;
         this.priority = priority;
         this.replica = replica;
-        groups = new int[groupCount];
+        this.groups = groups;
+        this.keys = keys;
     }
 
     static boolean isStale(GetReply reply) {
@@ -86,15 +86,5 @@ final class Part {
     void waitOn(long nowNanos) {
         expectedNanos = nowNanos + (nowNanos - sentNanos) / 2;
         usualNanos = 0;
-    }
-
-    boolean isFull() {
-        return size == groups.length;
-    }
-
-    void add(int group, int groupKeys) {
-
-        groups[size++] = group;
-        keys += groupKeys;
     }
 }

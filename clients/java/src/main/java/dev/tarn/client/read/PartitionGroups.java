@@ -58,6 +58,10 @@ final class PartitionGroups {
         return group == 0 ? 0 : ends[group - 1];
     }
 
+    int size(int group) {
+        return end(group) - start(group);
+    }
+
     int end(int group) {
         return ends[group];
     }

@@ -63,7 +63,7 @@ final class ReplicaSelector {
     /** Breaks ties anew. */
     Cover newCover(int groups, int servers) {
         salt++;
-        return new Cover(groups * States.FEWEST_REPLICAS, servers, this::cost);
+        return new Cover(Math.min(groups * States.FEWEST_REPLICAS, servers), this::cost);
     }
 
     /** A bit for each of the best replicas whose bit in {@code tried} is clear. */

@@ -14,6 +14,7 @@ import dev.tarn.protocol.rules.PushSchemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A batch-get's progress at one version. Not thread-safe. */
@@ -130,11 +131,15 @@ final class VersionRead {
             }
         }
         List<Part> parts = new ArrayList<>();
-        cover.solve((replica, group, count) -> {
-            if (parts.isEmpty() || parts.get(parts.size() - 1).isFull()) {
-                parts.add(new Part(replica, places[group], selector.priority(), count));
+        cover.solve((replica, taken) -> {
+            int[] own = new int[taken.cardinality()];
+            int keys = 0;
+            for (int i = 0, group = -1; i < own.length; i++) {
+                group = taken.nextSetBit(group + 1);
+                own[i] = group;
+                keys += groups.size(group);
             }
-            parts.get(parts.size() - 1).add(group, groups.end(group) - groups.start(group));
+            parts.add(new Part(replica, places[own[0]], selector.priority(), own, keys));
         });
         return parts;
     }
@@ -196,8 +201,7 @@ final class VersionRead {
         long[] minPositions = new long[part.keys];
         long[] held = cache == null ? GetRequest.NONE_HELD : new long[part.keys];
         int next = 0;
-        for (int i = 0; i < part.size; i++) {
-            int group = part.groups[i];
+        for (int group : part.groups) {
             for (int at = groups.start(group); at < groups.end(group); at++, next++) {
                 int key = groups.keys[at];
                 keys[next] = batch.keys[key];
@@ -227,8 +231,8 @@ final class VersionRead {
     void judgeReplica(Part part, GetReply reply, long nowMs) {
         boolean stale = Part.isStale(reply);
         boolean unserved = false;
-        for (int i = 0, first = 0; i < part.size; i++) {
-            int group = part.groups[i];
+        int first = 0;
+        for (int group : part.groups) {
             Outcome outcome = reply.outcomes()[first];
             if (outcome == Outcome.NOT_SERVING) {
                 unserved = true;
@@ -239,7 +243,7 @@ final class VersionRead {
             } else {
                 part.replica.onServed(groups.partition(group));
             }
-            first += groups.end(group) - groups.start(group);
+            first += groups.size(group);
         }
         if (stale || unserved) {
             part.replica.onStale(nowMs);
@@ -250,9 +254,9 @@ final class VersionRead {
     void accept(Part part, GetReply reply) {
         long freshAsOfMs = part.sentMs - reply.lagMs();
         int before = unanswered;
-        for (int i = 0, first = 0; i < part.size; i++) {
-            int group = part.groups[i];
-            int keys = groups.end(group) - groups.start(group);
+        int first = 0;
+        for (int group : part.groups) {
+            int keys = groups.size(group);
             if (state(group) != ANSWERED && answersAll(group, reply.outcomes(), first, keys)) {
                 take(group, reply, first, part.sentMs);
             }
@@ -310,27 +314,24 @@ final class VersionRead {
         }
         part.released = true;
         stragglers.onReleased();
-
-        for (int i = 0; i < part.size; i++) {
-            if (state(part.groups[i]) == SENT) {
-                setState(part.groups[i], UNSENT);
+        for (int group : part.groups) {
+            if (state(group) == SENT) {
+                setState(group, UNSENT);
             }
         }
     }
 
     /** The same for a part whose replica has failed. */
     void failOver(Part part) {
-        for (int i = 0; i < part.size; i++) {
-            flags[part.groups[i]] |= FAILED;
+        for (int group : part.groups) {
+            flags[group] |= FAILED;
         }
         release(part);
     }
 
     /** Whether each unanswered group of the part has another replica that is as near, and not busy itself. */
     boolean canHedge(Part part, Route route, ReplicaSelector selector, boolean onlyIfConnected, long nowMs) {
-        return Arrays.stream(part.groups, 0, part.size)
-                .filter(group -> state(group) != ANSWERED)
-                .allMatch(group -> {
+        return unansweredOf(part).allMatch(group -> {
                     KnownReplica other =
                             selector.choose(replicasOf(group, route), groups.partition(group), tried[group]);
                     return other != null
@@ -345,19 +346,19 @@ final class VersionRead {
 
     /** Whether some group of the part is unanswered, and has a replica left to try. */
     boolean hasUntried(Part part, Route route) {
-        return Arrays.stream(part.groups, 0, part.size)
-                .anyMatch(group ->
-                        state(group) != ANSWERED && Long.bitCount(tried[group]) < replicasOf(group, route).length);
+        return unansweredOf(part).anyMatch(group -> Long.bitCount(tried[group]) < replicasOf(group, route).length);
     }
 
     boolean awaitsAny(Part part) {
-        return Arrays.stream(part.groups, 0, part.size).anyMatch(group -> state(group) != ANSWERED);
+        return unansweredOf(part).findAny().isPresent();
+    }
+
+    private IntStream unansweredOf(Part part) {
+        return Arrays.stream(part.groups).filter(group -> state(group) != ANSWERED);
     }
 
     boolean mayHaveFreshReplica(Part part, Route route, long nowMs) {
-        return Arrays.stream(part.groups, 0, part.size)
-                .filter(group -> state(group) != ANSWERED)
-                .anyMatch(group -> Arrays.stream(replicasOf(group, route))
+        return unansweredOf(part).anyMatch(group -> Arrays.stream(replicasOf(group, route))
                         .anyMatch(replica -> replica.mayBeFresh(groups.partition(group), nowMs)));
     }
 
