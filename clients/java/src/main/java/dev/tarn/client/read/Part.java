@@ -32,7 +32,7 @@ final class Part {
     int waitMs;
     /** How long a call to its region takes. */
     long usualNanos;
-    /** When its answer should have come. See {@link Stragglers}. */
+    /** When its answer should have come, but for the usual time. See {@link Stragglers}. */
     long expectedNanos;
 
     boolean overdue;
@@ -79,7 +79,7 @@ final class Part {
         sentNanos = nowNanos;
         sentMs = Read.toMillis(nowNanos);
         usualNanos = peer().latency.usualNanos();
-        expectedNanos = nowNanos + usualNanos + graceNanos + MILLISECONDS.toNanos(waitMs) + keys * KEY_NANOS;
+        expectedNanos = nowNanos + graceNanos + MILLISECONDS.toNanos(waitMs) + keys * KEY_NANOS;
     }
 
     /** Looks again once it is half as old again. */

@@ -6,10 +6,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts that a read waits for, and when each is overdue. One rule serves reads of one call and of a hundred. A part is overdue
- * once it has taken the usual time, and the read has then had no answer for 0.4 ms plus a margin. The margin is twice the usual time while
- * half of the calls are open, and falls to nothing with the rest, since each answer shows that the way is clear. See
- * journal/hedging.md. Not thread-safe.
+ * The parts that a read waits for, and when each is overdue. One rule serves reads of one call and of a hundred. A part has 0.4 ms
+ * plus the usual time, and is overdue once the read has then had no answer for twice the usual time. That holds while half of the
+ * calls are open. With the rest the usual time counts ever less, since each answer shows that the way is clear, and in a wide read
+ * it is mostly our own thread's. See journal/hedging.md. Not thread-safe.
  */
 final class Stragglers {
     static final long NEVER = Long.MAX_VALUE;
@@ -48,9 +48,13 @@ final class Stragglers {
     }
 
     private long dueNanos(Part part, int openCalls) {
-        return Math.max(part.expectedNanos, heardNanos)
-                + QUIET_NANOS
-                + 2 * part.usualNanos * Math.min(sent, 2 * openCalls) / sent;
+        // Answers from home say nothing of the way abroad.
+        long ownNanos = part.replica.remote() ? part.usualNanos : usualFor(part, openCalls, part.siblings);
+        return Math.max(part.expectedNanos + QUIET_NANOS + ownNanos, heardNanos) + 2 * usualFor(part, openCalls, sent);
+    }
+
+    private static long usualFor(Part part, int openCalls, int calls) {
+        return part.usualNanos * Math.min(calls, 2 * openCalls) / calls;
     }
 
     /** The action must release the part, or have it {@link Part#waitOn wait on}. */
