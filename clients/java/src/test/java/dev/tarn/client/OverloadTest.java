@@ -222,6 +222,16 @@ class OverloadTest {
         assertThat(refusedInMs.size()).as("refused reads").isZero();
     }
 
+    /** As when its process collects garbage just then. */
+    @Test
+    void aReaderWhoseFirstReadsComeSlowlyWaitsOutStarvedServers() {
+        limitServers();
+        cluster.nodes("").forEach(node -> node.slowDown(100, 3000, loop.nowMs()));
+        offer(10, 1);
+        offer(200, 12);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+    }
+
     /** Twenty such reads fill the client's window. */
     @Test
     void aSteadyReaderOfLargeValuesWaitsOutASlowNetwork() {
@@ -267,6 +277,18 @@ class OverloadTest {
         offer(3 * CAPACITY, 2);
         assertThat(answeredInMs.size()).isGreaterThan(2 * CAPACITY * 9 / 10);
         assertThat(p99(refusedInMs)).isLessThan(30);
+    }
+
+    @Test
+    void theReadsThatASteadyCrowdHasPiledUpNeverFloodItsServers() {
+        clients = Stream.generate(cluster::connect).limit(50).toList();
+        offer(3 * CAPACITY, 2);
+        limitServers();
+        offer(3 * CAPACITY, 1);
+        for (int second = 1; second < 10; second++) {
+            offer(3 * CAPACITY, 1);
+            assertThat(answeredInMs.size()).as("second " + second).isGreaterThan(CAPACITY * 3 / 4);
+        }
     }
 
     @Test

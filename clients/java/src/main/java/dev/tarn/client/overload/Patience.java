@@ -8,29 +8,22 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Says for how long a {@link Tenant}'s reads may be kept back. A read waits for half of its timeout, so a burst, a stall or starved
- * servers fail nothing. It is refused after a short wait only if each of the last three half seconds has shown waiting to be useless,
- * because
- *
- * <ul>
- *   <li>reads came clearly faster than this tenant's have lately been answered <em>at best</em>,
- *   <li>a read as patient waited in vain, or
- *   <li>a pile that grew has stood for longer than a stall.
- * </ul>
- *
- * <p>Growth alone shows nothing, since a pile grows in every stall. See journal/bugs/H1710-a-stall-was-taken-for-an-overload.md.
+ * servers fail nothing. It is refused after a short wait only if each of the last three half seconds has shown waiting to be useless:
+ * a read as patient waited in vain, or reads came clearly faster than this tenant's have lately been answered <em>at best</em>. A pile
+ * that grows shows nothing by itself, since it does so in every stall. See journal/bugs/H1710-a-stall-was-taken-for-an-overload.md.
  * Thread-safe.
  */
 public final class Patience {
     private static final long SHORT_MS = 8;
     private static final int MOST_WAITING = 100_000;
     private static final long LOOK_MS = 500;
-    private static final double CLEARLY_MORE = 1.5;
+    private static final double GROWTH = 1.2;
+    private static final double SURGE = 1.5;
     /** So many reads more in a look may be chance. */
     private static final int NOISE = 5;
 
-    private static final long LONGEST_STALL_MS = 5_000;
     private static final double BEST_FADES_MS = 30_000;
-    /** A tenant without a past is taken to deserve what it first asks for, up to so many reads in a look. */
+    /** A tenant without a past is taken to deserve what it asks for in its first looks, up to so many reads in each. */
     private static final double MODEST = 250;
 
     private final AtomicInteger waiting = new AtomicInteger();
@@ -41,15 +34,16 @@ public final class Patience {
 
     private volatile long uselessMs;
     private volatile long lookedMs;
+    // The most patient read that has lately been refused.
     private long refusedPatienceMs;
-    private long noPileMs;
-    private int growingLooks;
+    private long refusedMs;
+    private volatile int growingLooks;
+    private int youngLooks;
     /** The most reads that were answered in a look. */
     private double best;
 
     Patience(long nowMs) {
         lookedMs = nowMs;
-        noPileMs = nowMs;
     }
 
     /** Counts the reads that start or stop waiting. */
@@ -64,6 +58,11 @@ public final class Patience {
             return 0;
         }
         return patienceMs <= uselessMs ? Math.min(SHORT_MS, patienceMs) : patienceMs;
+    }
+
+    /** Whether the waiting reads are a pile that has kept growing. Neither a burst nor a caller that waits for its answers makes one. */
+    public boolean hasPiledUp() {
+        return growingLooks >= useless.length;
     }
 
     void onStarted(long nowMs) {
@@ -91,27 +90,27 @@ public final class Patience {
         double asked = (double) started.sumThenReset() * LOOK_MS / elapsedMs;
         double done = (double) answered.sumThenReset() * LOOK_MS / elapsedMs;
         best *= Math.exp(-elapsedMs / BEST_FADES_MS);
-        best = Math.max(best < 1 ? Math.min(asked, MODEST) : best, done);
-        if (waiting.get() <= asked / 2) {
-            noPileMs = nowMs;
-            growingLooks = 0;
-        } else if (asked > CLEARLY_MORE * done + 1) {
-            growingLooks++;
+        youngLooks = best < 1 ? useless.length : Math.max(0, youngLooks - 1);
+        best = Math.max(Math.max(best, done), youngLooks > 0 ? Math.min(asked, MODEST) : 0);
+        growingLooks = waiting.get() <= asked / 2 ? 0 : growingLooks + (asked > GROWTH * done + 1 ? 1 : 0);
+        boolean surges = asked > SURGE * best + NOISE;
+        // Once it is known, an overload outlasts a lull.
+        if (nowMs - refusedMs > (uselessMs > 0 ? useless.length : 1) * LOOK_MS) {
+            refusedPatienceMs = 0;
         }
-        // Neither a burst nor a caller that waits for its answers makes a pile grow in several looks.
-        boolean overloaded = asked > CLEARLY_MORE * best + NOISE
-                || (growingLooks >= useless.length && nowMs - noPileMs >= LONGEST_STALL_MS);
         System.arraycopy(useless, 0, useless, 1, useless.length - 1);
-        useless[0] = overloaded ? Long.MAX_VALUE : elapsedMs < useless.length * LOOK_MS ? refusedPatienceMs : 0;
+        useless[0] = surges ? Long.MAX_VALUE : refusedPatienceMs;
         uselessMs = Longs.min(useless);
-        refusedPatienceMs = 0;
     }
 
     /** Notes that a read has reached its limit, and returns its failure. */
-    public synchronized TarnException giveUp(String dataset, long patienceMs, long waitedMs) {
-        refusedPatienceMs = Math.max(refusedPatienceMs, patienceMs);
+    public synchronized TarnException giveUp(String dataset, long patienceMs, long sinceMs, long nowMs) {
+        if (patienceMs >= refusedPatienceMs) {
+            refusedPatienceMs = patienceMs;
+            refusedMs = nowMs;
+        }
         // It has waited in vain through earlier looks too.
-        for (int look = 0; look < Math.min(useless.length, waitedMs / LOOK_MS); look++) {
+        for (int look = 0; look < Math.min(useless.length, (nowMs - sinceMs) / LOOK_MS); look++) {
             useless[look] = Math.max(useless[look], patienceMs);
         }
         uselessMs = Longs.min(useless);

@@ -85,7 +85,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
                 get.recovery
                         .tenant()
                         .patience
-                        .giveUp(request.dataset(), request.patienceMs(), nowMs - request.startMs()),
+                        .giveUp(request.dataset(), request.patienceMs(), request.startMs(), nowMs),
                 nowMs);
     }
 

@@ -57,7 +57,8 @@ final class Recovery {
     }
 
     int priority(long nowMs) {
-        if (keptBackSinceMs == NEVER) {
+        // A pile that gained priority would flood the servers.
+        if (keptBackSinceMs == NEVER || tenant.patience.hasPiledUp()) {
             return drawnPriority;
         }
         // Mostly towards the end, or a client would get all its reads in by waiting, and never learn that the overload
@@ -166,7 +167,7 @@ final class Recovery {
         long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), nowMs);
         if (nowMs >= giveUpAtMs) {
             TarnException refusal =
-                    tenant.patience.giveUp(request.dataset(), request.patienceMs(), nowMs - keptBackSinceMs);
+                    tenant.patience.giveUp(request.dataset(), request.patienceMs(), keptBackSinceMs, nowMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;
         }
         pauseWhole(giveUpAtMs, nowMs);

@@ -332,16 +332,15 @@ final class VersionRead {
     /** Whether each unanswered group of the part has another replica that is as near, and not busy itself. */
     boolean canHedge(Part part, Route route, ReplicaSelector selector, boolean onlyIfConnected, long nowMs) {
         return unansweredOf(part).allMatch(group -> {
-                    KnownReplica other =
-                            selector.choose(replicasOf(group, route), groups.partition(group), tried[group]);
-                    return other != null
-                            && (selector.chosenPlace() <= part.place
-                                    || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
-                            && !other.cutoff().isBusy(nowMs)
-                            && !other.peer().isLate()
-                            && !selector.wouldRefuse(other)
-                            && !(onlyIfConnected && (part.large || !other.peer().isConnected()));
-                });
+            KnownReplica other = selector.choose(replicasOf(group, route), groups.partition(group), tried[group]);
+            return other != null
+                    && (selector.chosenPlace() <= part.place
+                            || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
+                    && !other.cutoff().isBusy(nowMs)
+                    && !other.peer().isLate()
+                    && !selector.wouldRefuse(other)
+                    && !(onlyIfConnected && (part.large || !other.peer().isConnected()));
+        });
     }
 
     /** Whether some group of the part is unanswered, and has a replica left to try. */
@@ -358,7 +357,8 @@ final class VersionRead {
     }
 
     boolean mayHaveFreshReplica(Part part, Route route, long nowMs) {
-        return unansweredOf(part).anyMatch(group -> Arrays.stream(replicasOf(group, route))
+        return unansweredOf(part)
+                .anyMatch(group -> Arrays.stream(replicasOf(group, route))
                         .anyMatch(replica -> replica.mayBeFresh(groups.partition(group), nowMs)));
     }
 
