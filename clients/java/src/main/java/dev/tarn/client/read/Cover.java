@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.ToDoubleFunction;
@@ -37,7 +36,7 @@ final class Cover {
 
     private final ToDoubleFunction<KnownReplica> costs;
     private final List<Candidate> candidates = new ArrayList<>();
-    private final Map<KnownReplica, Candidate> byReplica;
+    private final IdentityHashMap<KnownReplica, Candidate> byReplica;
     private final BitSet open = new BitSet();
 
     Cover(int expectedServers, ToDoubleFunction<KnownReplica> costs) {
