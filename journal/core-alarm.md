@@ -49,3 +49,5 @@ On a quiet machine, in one server that had the alarm turned on and off between t
 
 So it helps p99 below the peak, and not at it. **It did not cure the p99.9,** which was 5.8 ms in one later trial at 7,000. At 16,000 it was worse, in a trial whose reader took 8% more CPU a key; in the other pairs the difference was 1%.
 **It has not been measured on a server of several cores,** nor on the 1 KB main job.
+
+The alarm was later found to cost 3.4% of a read thread, and is now [put off less often](stalls.md#the-read-thread).

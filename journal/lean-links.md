@@ -140,6 +140,7 @@ Of the read thread's 40 to 44 µs at 12,000 to 16,000 a second, 62% is the kerne
 state. Java has 20%, a quarter of it for the value. In the client the kernel has 45%, BoringSSL and its copies 17%, `core/net` about 12%, the reply's copy and checksum 5%, and routing most of the rest.
 
 Next, in order: trace the slow reads at 7,000; search the `-polling` and `-mtu1500` shapes, where the rig shows a gain; and cut the push's cost on the server's other threads, which take 8 to 11 µs a key.
+[A later entry](stalls.md) follows those up, and shows that our own settings caused Valkey's collapses above.
 
 ## Mistakes
 

@@ -23,7 +23,7 @@ All figures are single runs on a quiet virtual machine of 32 AMD EPYC cores, wit
 | Tarn | 12,728 | 13,478 | 63 | 5.3 ms |
 | Valkey | 13,303 | 14,071 | 62 | 1.3 ms |
 
-The ratio is 0.96. In trials of 2 s without a push, Tarn held 15,400 and Valkey 17,000, but Valkey also collapsed in two trials at that rate. The search
+The ratio is 0.96, and [our allocator settings handicapped Valkey](stalls.md#our-benchmark-had-handicapped-valkey) in it. In trials of 2 s without a push, Tarn held 15,400 and Valkey 17,000, but Valkey also collapsed in two trials at that rate. The search
 takes longer than the five minutes that we wanted. The polling and link shapes have run only on four shared cores, to see that they work.
 One ladder of the link's shape with `--one-region` had begun no trial after 130 s. The likely cause is that such a log has no optimising compiler, so that its three pushes over TLS are slow.
 

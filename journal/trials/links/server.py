@@ -15,7 +15,7 @@ try:
             p = start([W + '/bin/floor', str(port), mode, crypto, str(KEYS), str(BYTES)], CORE, {'PEM': PEM, 'TICK': sw.get('tick', '0'), 'ZERO': sw.get('zero', '0')})
             kind = ('u' if crypto == 'none' else 'U') if mode == 'udp' else {'none': 't', 'tls': 'T'}.get(crypto, 'g')
         elif base.startswith('valkey'):
-            fill = f'{W}/tmp/v{port}.sock'; huge = 'thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1'
+            fill = f'{W}/tmp/v{port}.sock'; huge = 'thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,lg_extent_max_active_fit:63'
             net = f'--port {port}' if plain else f'--port 0 --tls-port {port} --tls-cert-file {PEM} --tls-key-file {PEM} --tls-ca-cert-file {W}/certs/ca.pem --tls-auth-clients no'
             p = start(f'valkey-server {net} --bind {HOST} --protected-mode no --unixsocket {fill} --prefetch-batch-max-size 128 --min-string-size-avoid-copy-reply 8192 --disable-thp no --save'.split() + [''], CORE, {'JE_MALLOC_CONF': huge, 'MALLOC_CONF': huge, 'LD_PRELOAD': W + '/bin/cubic.so'}, stdout=sp.DEVNULL)
             time.sleep(1.5); import redis; r = redis.Redis(unix_socket_path=fill)
