@@ -84,3 +84,65 @@ The queue with `Admission`, `Quotas` and `Turns` has 17 named numbers where the 
 - The wait in the socket is still an estimate from turns. It decides whether to queue and what is reported, and no longer who is refused. Only `RehearsalTest` and the end-to-end tests run it together with the queue.
 - A hot prefix now fills its thread. On a core that several servers share, that slows the others more than the old limit did, which left the core idle.
 - Small reads wait in the same line as their dataset's large ones.
+
+## Two checks that had been weakened
+
+`GetQueueTest` now runs on `Turns`' real estimate, with hiccups both within turns and between them. Those cases passed as the code was.
+
+The starved thread did not. The old test's thread was always full, and up to 15 waiting gets were no queue. Given that load, the line set a cutoff of up to one halving from 8 gets on.
+Raising the 8 to 16 alone made a backlog jump between nothing and 32 ms in a real overload, and failed a case of `OverloadTest`. So a backlog now begins at 16 gets, and lasts until the line is empty.
+
+## Can a line go on refusing?
+
+No. In simulated time, after 3 to 160 times the capacity and with stalls of 300 ms, it refused nothing once the load had fallen. The cutoff that it tells was gone after 0.4 to 2.1 s.
+Beside a hot prefix a quiet dataset was never refused, and heard a cutoff only after stalls of 1 s. CI's failure was [the client's](bugs/H1710-a-stall-was-taken-for-an-overload.md).
+
+## Measured again
+
+These are single runs on a quiet 32-core virtual machine, of `tarn bench clients overload --regions 1 --clients 100 --peak 28000`.
+
+| | Times | Answered | In the first half second | Quiet reads that failed | Their p99 |
+|---|--:|--:|--:|--:|--:|
+| As landed | 3 | 94% | **53%** | 0 | **5.6 ms** |
+| | 10 | 100% | 100% | 0 | 3.9 ms |
+| Without speculation, see below | 3 | 87% | 72% | 0 | 7.6 ms |
+| | 10 | 92% | 79% | 0 | 4.4 ms |
+
+The two fixes did not mend the first overload's onset. It is probably not the server's: [a plain sender](trials/DirectGets.java) got as much in a server's first quarter second of its first overload as later, in four of four runs.
+So the next suspect is the generator's and the client's own first overload.
+
+With `--tls --value-bytes 15360 --peak 600`, on 11 cores and without speculation, no quiet read failed, and their p99 was 7.4 and 7.5 ms. About 1,750 reads a second were answered, so that is the true peak,
+and the two loads were only 1 and 3.4 times it.
+
+## Compiling without speculation
+
+A server's first backlog threw away compiled code in `Turns.workAndEnd`, Micrometer's histogram, `ReplySlabs.lend` and `GatheredFrames.reserve`. The guess was that this explains the slow seconds after a neighbour's death,
+and that `-XX:PerMethodTrapLimit=0 -XX:-UseTypeSpeculation` could replace all rehearsed rare branches. **It lost.**
+
+| | With speculation | Without |
+|---|---|---|
+| The read thread's time, 100 keys of 1 KB; first flag only, three pairs in turns of 100 ms | 1 | 1.04 to 1.07, and 1.07 to 1.11 without the `dontinline` boundaries |
+| The same for one key | 1 | 1.01 to 1.05 |
+| Reads that failed in `bench clients kill --regions 1 --peak 28000` | 1,704 | 6,372 and 12,859 |
+
+The runs without it logged no deoptimisation on the survivor that was watched, so those are not the cause. That server's read thread took 70 to 94% of its core, and other threads up to a further quarter.
+That `--peak` is the rate of a saturated server, so the survivors are simply full. The first two traps were removed where they arise, by one task object and by never recording a bucket's exact bound. That was not timed.
+
+**A lead.** From 1 s into an overload `Rests` gives the optimising compiler a third of the core. The plain sender's answers fell by a fifth to a half in just that quarter second, in most of eight overloads, and the compiler
+had 12 to 20% of a survivor's core while its reads failed. Try a tenth, which would also delete two constants, and check that a cold server still recovers.
+
+## Arrivals
+
+`tarn bench clients arrivals` ran three times on five shared cores, so its latencies say nothing. The resident readers failed no read.
+
+| | Visitors' reads that failed in the swap, and in the rollback |
+|---|---|
+| One region, 660 reads a second | 0 and 0 of 3,334 |
+| One region, TLS and 15 KB, 55 a second | 0 and 0 of 305 |
+| Three regions, 550 a second | 35 and 54 of 2,741 |
+
+All of those found no replica that had caught up with their session within 100 ms. Their writes are 20 ms old, and all log nodes and the other regions' servers shared one full core. Run it on a large machine before changing anything.
+
+## Size, against 0.5.0
+
+The server's admission, rests and rehearsal had 1,679 lines and 89 named numbers. They now have about 1,890 and 69. **The target of fewer lines is missed.** The rehearsal is 514 of them, and [has to stay](start.md#what-stays).

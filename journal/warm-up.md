@@ -155,3 +155,5 @@ The start itself is bound by one core. With TLS and no stream, on a busy machine
 The quick compiler took 0.6 s of that. With a stream of 1.5 MB/s the replicas took about 4 s, on cores that CI shared.
 
 Next: check in while the stores open, drop the launcher's second JVM, and find the stragglers of `power-cut`.
+
+That is continued in [the timelines](start.md).

@@ -11,3 +11,5 @@ So they probably can't take the load. It was not run with regions of equal size.
 `HeavyBugsIT.otherRegionsAnswerWhileAllServersOfOneRestart` runs that benchmark, and is expected to fail. In one run on four cores, after H690's fix, 22,511 reads failed.
 
 With a closed port and an ahead-of-time cache, reads [fail for 5.3 s](../warm-up.md#a-closed-port-and-an-ahead-of-time-cache) at a quarter of the peak. The target is 3.5, so it stays open.
+
+[The timeline](../start.md) shows no wait before a server listens, only about 2 s of work for its one core. The last read now fails at 4.9 s, in one run. It stays open.

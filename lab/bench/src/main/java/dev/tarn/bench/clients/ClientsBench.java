@@ -351,7 +351,7 @@ public final class ClientsBench {
                 rate, crowd.moments().lastOut() - FAULT_BEGINS.toSeconds(), seconds);
         print(
                 "    Failed in each half second from the kill: %s",
-                crowd.moments().failuresFrom(FAULT_BEGINS.toSeconds()));
+                crowd.moments().failuresFrom((double) FAULT_BEGINS.toSeconds()));
         scorecard.addBlackout(episode, seconds);
     }
 

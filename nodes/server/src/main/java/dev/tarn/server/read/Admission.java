@@ -24,6 +24,9 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
     private final ReadService reads;
     private final ReadMeters meters;
     private final GetQueue<Queued> queue = new GetQueue<>(this);
+    /** One object, so that a first backlog shows the compiled caller no second class. */
+    private final Runnable work = this::work;
+
     private @Nullable Turn turn;
     private long bytes;
     private long backlogNanos;
@@ -56,7 +59,7 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
         turn = requireNonNull(read.exchange().turn());
         Queued get = new Queued(read.withdraw(), read.exchange(), read.keys(), read.priority(), read.timeoutMs());
         queue.add(get, read.dataset().getId(), read.prefix(), group.startNanos);
-        turn.afterSockets(this::work, backlogNanos);
+        turn.afterSockets(work, backlogNanos);
         return true;
     }
 
@@ -90,7 +93,7 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
             if (queue.isEmpty()) {
                 backlogNanos = 0;
             } else {
-                requireNonNull(turn).afterSockets(this::work, backlogNanos);
+                requireNonNull(turn).afterSockets(work, backlogNanos);
             }
         }
     }

@@ -62,7 +62,8 @@ final class ReadMeters {
         requests.increment(requestCount);
         keys.increment(keyCount);
         bytes.increment((double) byteCount);
-        latency.record(nanos, TimeUnit.NANOSECONDS);
+        // Never exactly a bucket's bound, whose rare branch would throw this compiled code away.
+        latency.record(nanos | 1, TimeUnit.NANOSECONDS);
         recentMicros.recordValue(Math.max(1, (nanos + waitedNanos) / 1000));
         return nanos;
     }
