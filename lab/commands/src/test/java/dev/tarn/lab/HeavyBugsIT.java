@@ -42,7 +42,6 @@ class HeavyBugsIT {
     }
 
     @Test
-    @KnownBug(value = "H1400", failsWith = FAILED, racy = true)
     void aDenseServerFailsNoReadAsAPushBegins() throws Exception {
         JsonNode report =
                 json("bench", "dense", "--cores=2", "--gigabytes=1.6", "--steps=updates,push", "--dir=" + dir);
