@@ -77,6 +77,53 @@ The classes and entries in the last column cover those subjects, but their comme
 - The help of `dataset create` still said that the number of partitions is fixed for good.
 - The release archive lacked `lab/check/README.md`, to which the manual linked. It now has the lab's pages.
 
-## Not done
+## A first reading, by a model
 
-No reader who knows only the new manual has tried it. Issue 80 asks for one to complete a nightly job, a rollback and a drain, and to explain three pages drawn at random.
+A second model, which had not seen Tarn, tried the manual at `6af5f2dfa`. **This is one model's reading, and no person has tried the manual.** It had README.md, `docs/` and the commands' output, and
+opened no source, journal or changelog until it had finished. It had read nearly all of `docs/` before its first command, which a hurried user would not. It had also seen the team's rules, style guide
+and messages, and the former page of promises.
+
+### Three pages drawn by `shuf`
+
+| Page | Sentences or cells that it could not explain |
+|---|---|
+| concepts/versions | None |
+| operating/sizing | 9: `--retire-after` before it is introduced; whose option `--size` is; why two disk reads a key; what an export's parts are; where 32 hours come from; `voters = 3`; "leaders", which the terms define as servers; which case a missed push belongs to, and why `--checkpoint` helps; heartbeats |
+| guides/rollout | 10: whether a held push is a "trial"; "could leave the dataset empty"; "in which every push is one"; the rollback of a repeat with no earlier push; "evict"; "a first restore of the served rows"; "kept as one from before a patch is"; why a loss retires a version; "lies back by half the checkpoint age" with the cut that it can't pass; where 2.5 ages come from |
+
+In guides/rollout, most were exceptions that had kept their rule and lost their reason. They were rewritten from `Succession`, `KeptVersions` and `RollbackRules`, and are longer now. The reader
+also wrote the new text, so no fresh reader has judged it.
+
+### The three tasks
+
+All three were completed in one run of about six minutes, on three regions with one server each and a dataset of 1,000 rows. Every value that was checked was the one that the manual predicts,
+including an event from before midnight that arrived late and counted once. These places misled the reader or left it guessing, and each is now mended in the manual:
+
+| Task | What happened | Page |
+|---|---|---|
+| Drain | **Misled.** "Its clients move to the other regions", and the status showed 0 keys a second. But the region's gateway stayed ready and kept its callers, so stopping the region failed 250 of 794 HTTP reads | runbook/regions |
+| Rollback | **Misled.** "Use `--to` in scripts, since repeating it changes nothing." The repeat does change nothing, but exits with 1, since the rollback has renumbered its target | guides/rollout |
+| Rollback | **Misled.** "`--keep 3` keeps two earlier nights", but a rejected push kept its place, and a good night went instead | guides/rollout |
+| Rollback | `tarn versions` has a column `ROLLBACK`, which could mean "can be rolled back to", and shows no rejection | guides/rollout |
+| Drain | A drained region that is stopped shows as `unreachable`, and nothing said that it stays drained, or which columns mean "well" | runbook/regions |
+| Nightly job | The table of options gave `--add` without `--feed` and `--run`, which came only under failures. The command's error gave the way on | guides/streamed-writes |
+| Nightly job | A folder of parts needs `_SUCCESS` or `--expect-rows`, which only the list of checks said. Nothing said which time a corrected push takes | guides/push |
+| Setting up | `--port` and `TARN_CLUSTER` for a cluster in `--dir` came from the help and the output. So did starting all stopped nodes with `local up` | reference/cli, runbook/README |
+
+The first three are arguably faults of the product, and were left as they are: a repeated `rollback --to` could succeed, a rejected push could be the first to go, and `tarn status` could show a
+drained region's gateway traffic.
+
+## The promises, compared again
+
+The second model compared concepts/promises with its text at `583942b1`. The eight promises were the same, word for word. Three limits had changed, and are restored:
+
+- The limit on backups from before 0.5.0 had left the page, though operating/upgrades had it.
+- "Programs of 0.5.0 get weaker promises" had become "Upgrades says what differs".
+- Input that loses its end unnoticed had widened from a marked folder, text and Avro to any folder and any file.
+
+One limit is wider on purpose. The fix of H1710 lets reads wait through a stall, so "up to 2 s after an overload has ended" now holds only for a surge, and the page gives the other case.
+
+## The changelog
+
+It went from 15,500 words to about 10,700. The sections on upgrading, which are about 7,000 of those, are unchanged. The other sections now have one short line for each change that a user would notice,
+and related fixes share a line. `git show 6af5f2dfa:CHANGELOG.md` has every case, and the bugs' ids.
