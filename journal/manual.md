@@ -81,7 +81,7 @@ The classes and entries in the last column cover those subjects, but their comme
 
 A second model, which had not seen Tarn, tried the manual at `6af5f2dfa`. **This is one model's reading, and no person has tried the manual.** It had README.md, `docs/` and the commands' output, and
 opened no source, journal or changelog until it had finished. It had read nearly all of `docs/` before its first command, which a hurried user would not. It had also seen the team's rules, style guide
-and messages, and the former page of promises.
+and messages, and the former text of the promises and of "Programs of 0.5.0".
 
 ### Three pages drawn by `shuf`
 
