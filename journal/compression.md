@@ -122,7 +122,59 @@ So compression moves about 15 µs a key from the server to 19 at the client, and
 The second run's clients ran out of their two cores, which they shared with the log, so neither row says anything of the tail. The stream's threads pay for unpacking and packing each put, about 120 µs.
 They unpack it a second time to check it, which could go.
 
+[The main job](#what-it-costs-the-main-job) was measured later.
+
 **The limit of 4 KiB is calculated, not measured.** Unpacking 1 KB takes 2 to 3 µs, which is several times what a server spends on such a key. `tarn bench savings compression` compares 1, 4 and 15 KB from memory, but its one run was overloaded and void.
 Projections and scores were not measured again.
 
 Spark's sampling tasks first returned up to 8 MiB each. With sampling on by default, `SparkWriteIT` failed: a result of over 1 MiB goes through the block manager, and that fetch failed there. A task now returns 896 KiB at most.
+
+## What it costs the main job
+
+Compression became the default before any read of 100 values had been timed with it. By calculation it added 2 ms to a budget of 5.
+
+### The level
+
+Level 3 was only zstd's default. We expected a low or negative level to unpack fastest, and with a dictionary the opposite holds: unpacking costs by the number of matches, and a harder search
+finds fewer and longer ones. These are from `trials/ZstdLevels.java`, on the benchmarks' records of 15 KB and shared cores. The time to unpack is the median of 21 turns.
+
+| With a trained dictionary | Ratio | µs to pack | µs to unpack |
+|---|--:|--:|--:|
+| Level -5 | 2.55 | 57 | 21.5 |
+| 1 | 3.70 | 52 | 23.8 |
+| 3 | 4.33 | 56 | 17.9 |
+| 6 | 5.23 | 146 | 15.6 |
+| **9** | **6.02** | 240 | **12.6** |
+| 12 | 6.07 | 423 | 12.4 |
+| 19 | 6.07 | 3,919 | 12.7 |
+| *Without one:* level -1 | 2.53 | 43 | 14.2 |
+| Level 1, as the stream has it | 2.76 | 48 | 20.1 |
+| LZ4's slow compressor | 2.33 | 227 | 4.5 |
+
+Those records flatter the level. Two other inputs, cut into values of 15 KB, gained fewer bytes and no time:
+
+| | Ratio at level 3 | At 9 | µs to pack | µs to unpack |
+|---|--:|--:|--:|--:|
+| Python's source files | 4.13 | 4.78 | 110 to 476 | 25.3 to 25.2 |
+| Generated lines of JSON | 5.89 | 6.43 | 71 to 518 | 16.3 to 19.0 |
+
+**Pushes now use level 9,** which needs no new format. A core then packs 30 to 64 MB/s in place of 140 to 270, so 30 TB take at most 290 core-hours a night. That is a few dollars,
+against 8 to 28% of a base's bytes on nine servers, three log nodes and the links between them. It is noticed where one small machine pushes a large file, and a checkpoint's writer pays it for each streamed row.
+A base that has lost its dictionary to an erasure stays at level 3.
+
+LZ4 would be nearly free to read. It would need a new form in bases, clients and views, and has 2.6 times the bytes, so it was not built.
+
+### A wide read
+
+`tarn bench clients wide --servers 501 --seconds 12`, with `trials/wide-compressed.patch`, which gives the stand-ins compressed records and counts the reader's unpacking and checking. One client thread reads 100 values of 15 KB over TLS.
+One run each, in turn, on a quiet 32-core virtual machine. The host took 0.2 to 0.9% of the cores' time, so the p99s don't rank the three.
+
+| Values | Bytes a key | The reader's µs a key | A C client's, which doesn't unpack | p50, calm | p99, calm and with stalls |
+|---|--:|--:|--:|--:|--:|
+| Plain | 15,386 | 29.9 | 22.7 | 3.0 ms | 6.6, 9.0 |
+| Level 3 | 3,692 | 44.1 | 14.6 | 4.5 | 6.4, 13.4 |
+| Level 9 | 2,720 | 38.2 | 12.9 | 3.8 | 11.4, 8.6 |
+
+So the old default cost a read 1.5 ms, and the new one costs 0.8. Fewer bytes to receive and decrypt give back about half of what unpacking takes. This link is loopback, which flatters the plain values:
+on a client's link of 10 Gbit/s, 1.5 MB take 1.2 ms, and 270 KB take 0.2. By that arithmetic compression is level there, and ahead on any slower link.
+

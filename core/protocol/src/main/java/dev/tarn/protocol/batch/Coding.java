@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Coding {
     public static final Coding PLAIN = new Coding(null);
 
-    private static final int LEVEL = 3;
+    /** Four to seven times slower than zstd's default, for 8 to 28% fewer bytes. A value is packed once, and kept twelve times. */
+    private static final int LEVEL = 9;
+
+    /** Without a dictionary, higher levels gain next to nothing. See journal/compression.md. */
+    private static final int LEVEL_WITHOUT_DICTIONARY = 3;
+
     private static final int FRAME_MAGIC = 0xFD2FB528;
 
     /** Of the byte after the magic number. */
@@ -47,7 +52,7 @@ public final class Coding {
 
     private Coding(@Nullable ByteString dictionary) {
         this.dictionary = dictionary;
-        compressing = Suppliers.memoize(() -> new ZstdDictCompress(dictionaryBytes(), LEVEL));
+        compressing = Suppliers.memoize(() -> new ZstdDictCompress(dictionaryBytes(), level()));
         decompressing = Suppliers.memoize(() -> new ZstdDictDecompress(dictionaryBytes()));
     }
 
@@ -95,7 +100,7 @@ public final class Coding {
         if (dictionary == null) {
             return PackedValues.escape(value);
         }
-        byte[] frame = ZstdContexts.packing(LEVEL, compressing.get(), context -> context.compress(value));
+        byte[] frame = ZstdContexts.packing(level(), compressing.get(), context -> context.compress(value));
         return frame.length < value.length - value.length / 8 || mayBeCompressed(value)
                 ? frame
                 : PackedValues.escape(value);
@@ -148,6 +153,10 @@ public final class Coding {
 
     private boolean isCompressed(byte[] stored) {
         return dictionary != null && mayBeCompressed(stored);
+    }
+
+    private int level() {
+        return dictionary().orElseThrow().isEmpty() ? LEVEL_WITHOUT_DICTIONARY : LEVEL;
     }
 
     private byte[] dictionaryBytes() {
