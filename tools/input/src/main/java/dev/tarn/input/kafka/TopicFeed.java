@@ -8,7 +8,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
@@ -96,6 +95,7 @@ final class TopicFeed {
     private final Sink sink;
     private final Backlog.Reader ahead = new Ahead();
     private final Settings settings;
+    private final BatchLimit batchLimit = new BatchLimit();
     private final List<Change> batch = new ArrayList<>();
     private final Map<TopicPartition, PartitionProgress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
@@ -156,7 +156,7 @@ final class TopicFeed {
      */
     void step(Map<TopicPartition, Long> ends, long endsMs) {
         boolean more = read(POLL);
-        while (more && refusal == null && batchMessages < Limits.KEYS_PER_REQUEST && batchBytes < settings.batchBytes) {
+        while (more && refusal == null && batchMessages < batchLimit.messages() && batchBytes < settings.batchBytes) {
             more = read(Duration.ZERO);
         }
         long nowMs = sink.nowMs();
@@ -384,8 +384,12 @@ final class TopicFeed {
 
     private void save() {
         boolean idle = inBatch.isEmpty();
-        if (!idle && !saveBatch()) {
-            return;
+        if (!idle) {
+            long startMs = sink.nowMs();
+            if (!saveBatch()) {
+                return;
+            }
+            batchLimit.saved(batchMessages, sink.nowMs() - startMs);
         }
         inBatch.forEach(source -> progress(source).wrote(sink.nowMs()));
         assigned.forEach((source, progress) -> {
