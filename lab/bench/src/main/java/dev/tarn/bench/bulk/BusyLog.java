@@ -34,7 +34,7 @@ final class BusyLog {
     private static final int PARTITIONS = 250;
     private static final int WRITERS = 16;
     private static final Duration STEP = Duration.ofSeconds(2);
-    private static final Duration WARM_UP = Duration.ofSeconds(16);
+    private static final Duration WARM_UP = Duration.ofSeconds(30);
     private static final Duration ALONE = Duration.ofSeconds(8);
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 

@@ -77,7 +77,7 @@ final class DenseServer {
             ClusterConfig config = cluster.start();
             try (TarnClient client = TarnClient.connect(config, DenseCluster.REGION);
                     TarnTarget target = new TarnTarget(
-                            config, DenseCluster.REGION, DATASET, DenseShape.CLIENTS, List.of(cluster.server()))) {
+                            config, DenseCluster.REGION, DATASET, plan.shape().clients(), List.of(cluster.server()))) {
                 return new DenseServer(cluster, client, target, plan.shape(), progress).run(plan);
             }
         }

@@ -34,6 +34,11 @@ public record DenseShape(double gigabytes, int valueBytes, int cores, boolean up
         return values == Values.FEATURES ? Compression.WHERE_IT_PAYS : Compression.NEVER;
     }
 
+    /** A client unpacks on its one thread here, so four would limit the rate. */
+    int clients() {
+        return values == Values.RANDOM ? CLIENTS : 3 * CLIENTS;
+    }
+
     int keys() {
         return (int) (gigabytes * 1e9 / valueBytes);
     }
