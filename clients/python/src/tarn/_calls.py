@@ -21,6 +21,8 @@ from ._types import (
     Append,
     Arrays,
     Batch,
+    ChangedRow,
+    Changes,
     Delete,
     Key,
     Keys,
@@ -60,6 +62,7 @@ _SESSIONLESS = {
     "settings": "dataset",
     "drop": "deleted",
     "cut": "cut",
+    "changes": "next",
     "datasets": "datasets",
     "versions": "versions",
     "activate": "version",
@@ -138,8 +141,8 @@ class Request:
         return f"/v1/{first.collection}/{quote(first.dataset, safe='')}{action}"
 
     def _content(self) -> bytes:
-        left_s = self.left_s()
-        timeout_ms = None if left_s is None else max(1, int(left_s * _GATEWAYS_SHARE * 1000))
+        left_s, wait_ms = self.left_s(), self.calls[0].body.get("wait_ms", 0)
+        timeout_ms = None if left_s is None else max(1, int((left_s * 1000 - wait_ms) * _GATEWAYS_SHARE))
         bodies = [
             _without_none(**call.body, session=token, timeout_ms=timeout_ms)
             for call, token in zip(self.calls, self.tokens, strict=True)
@@ -257,6 +260,38 @@ class Calls(Generic[V]):
             "fields": to_json(fields),
         }
         return self._read("score", body, options, lambda reply: _ranking(reply, key_of))
+
+    def changes(
+        self,
+        after: str | None = None,
+        *,
+        part: tuple[int, int] | None = None,
+        wait: float = 0,
+        timeout: float = 10,
+    ) -> Call[Changes[V]]:
+        """The rows that have changed since an answer's `next`, or else a reset and the start of a snapshot.
+
+        `part=(3, 16)` is the fourth of 16 shares of the keys. It waits up to `wait` seconds for a change, and
+        `timeout` seconds longer for an answer.
+        """
+
+        def row(item: Document) -> ChangedRow[V]:
+            key, value = item.get("key"), item["value"]
+            return ChangedRow(
+                item["id"],
+                tuple(key) if isinstance(key, builtins.list) else key,
+                None if value is None else self.decode_value(value),
+                "error" in item,
+            )
+
+        def parse(reply: Document) -> Changes[V]:
+            rows = [row(item) for item in reply["rows"]]
+            return Changes(reply["reset"], rows, reply["next"], reply["more"], reply["version"], reply["lag_ms"])
+
+        if not (0 <= wait <= 30 and 0 < timeout <= 3600):
+            raise ValueError(f"A wait is 0 to 30 seconds and a timeout over 0 to 3600, not {wait} and {timeout}")
+        body = {"from": after, "part": to_json(part), "wait_ms": int(wait * 1000)}
+        return Call(self.name, "changes", body, parse, timeout_s=wait + timeout)
 
     def put(self, key: Key, value: Mapping[str, Any] | bytes, *, id: str | None = None) -> Call[None]:
         return self.write([Put(key, value, id=id)])

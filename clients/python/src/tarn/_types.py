@@ -66,6 +66,30 @@ class Batch(Generic[V]):
 
 
 @dataclass(frozen=True)
+class ChangedRow(Generic[V]):
+    """`id` is the same for every change of one key. A row that is gone has no `value`, and an erased one no `key`."""
+
+    id: str
+    # As JSON has it, and a tuple if it is composite.
+    key: Any
+    value: V | None
+    # The row exists, but no read can return it whole.
+    too_large: bool = False
+
+
+@dataclass(frozen=True)
+class Changes(Generic[V]):
+    """Drop all that you have if `reset` is set, apply the `rows` by their ids, and then keep `next`."""
+
+    reset: bool
+    rows: list[ChangedRow[V]]
+    next: str
+    more: bool
+    version: int
+    lag_ms: int
+
+
+@dataclass(frozen=True)
 class Arrays:
     """NumPy arrays by field, each with a row for each key, and `found`, which says whether that key is present."""
 

@@ -9,13 +9,13 @@ import java.util.List;
  */
 public interface ChangeListener {
     /**
-     * Any row may have changed, since the reader now answers from this version, or keys were erased. It is also the first call. Rows from
+     * Any row may have changed, since the reader now answers from this version, or keys were erased. A patch is told as changes where that is possible. It is also the first call. Rows from
      * {@link EmbeddedReader#scan}, followed by the changes after this call, make a whole copy.
      */
     void onSwap(long version);
 
     /**
-     * These keys were written or have expired, and now read as given. A key that is written often may skip values or repeat one, and its
+     * These keys were written or patched or have expired, and now read as given. A key that is written often may skip values or repeat one, and its
      * last value always comes. A {@linkplain Row row that is too large} comes alone. If its refusal fails the call, other keys go on while that call is repeated.
      */
     void onChanges(List<Row> rows);

@@ -1,5 +1,14 @@
 package dev.tarn.embedded;
 
+import java.util.stream.Stream;
+import dev.tarn.server.rows.Proposals;
+import dev.tarn.server.rows.ChangedKeys;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.RowChanges;
+import dev.tarn.proto.Version;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.HeldRows;
+import dev.tarn.proto.ChangeCursor;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -7,7 +16,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.server.rows.Expiries;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.RowReader;
 import dev.tarn.server.work.Activity;
@@ -34,15 +42,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells one listener of swaps and changes. It reads the reader's own stream stores from positions of its own, as a
- * follower would, so a slow listener holds up nothing and needs no queue. Compaction drops only writes that a later one
- * replaces, and a listener that a trim overtakes is told of a swap.
+ * Tells one listener of swaps and changes. It takes the {@link ChangedKeys} of the reader's own stores from cursors of its own, so a slow
+ * listener holds up nothing and needs no queue. Where those can't tell what has changed, the listener is told of a swap.
  *
- * <p>The loop starts one job at a time, and the jobs own the positions.
+ * <p>The loop starts one job at a time, and the jobs own the cursors.
  */
 final class ChangeNotifier implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeNotifier.class);
-    private static final Set<Kind> WRITES = EnumSet.complementOf(EnumSet.of(Kind.ERASURE, Kind.ID));
+    private static final int STEP_KEYS = 10_000;
     private static final int CHUNK_BYTES = 256 << 10;
 
     /** A small update can belong to a large row. */
@@ -71,10 +78,10 @@ final class ChangeNotifier implements Runnable {
     private @Nullable Serving told;
 
     /** By partition. */
-    private long[] positions = {};
+    private ChangeCursor[] cursors = {};
 
-    /** The same. Empty without a time to live. */
-    private Map<Integer, Expiries> expiries = Map.of();
+    /** Those whose keys some partition has yet to tell. */
+    private List<Long> patches = List.of();
 
     /** The rows that are too large, and whose calls have failed, so that the listener may keep their old values. */
     private final Set<Oversized> refused = ConcurrentHashMap.newKeySet();
@@ -138,7 +145,7 @@ final class ChangeNotifier implements Runnable {
 
     /** Whether there may be more to tell. */
     private boolean step(Serving serving) {
-        if (told == null || !told.hasSameRowsAs(serving) || isBehindTrim(serving)) {
+        if (!moveTo(serving)) {
             tellSwap(serving);
             return true;
         }
@@ -153,49 +160,60 @@ final class ChangeNotifier implements Runnable {
         }
         boolean more = false;
         for (int partition : serving.partitions()) {
-            more |= tellChanges(serving, partition);
-            more |= tellExpiries(serving, partition);
+            if (!tellChanges(serving, partition)) {
+                tellSwap(serving);
+                return true;
+            }
+            more |= !cursors[partition].getCaughtUp();
+        }
+        if (!more && !patches.isEmpty()) {
+            patches = List.of();
+            Arrays.setAll(cursors, partition -> cursors[partition].toBuilder().clearLayersDone().build());
         }
         return more;
     }
 
-    private boolean isBehindTrim(Serving serving) {
-        return Arrays.stream(serving.partitions()).anyMatch(partition -> isBehindTrim(serving, partition));
-    }
-
-    private boolean isBehindTrim(Serving serving, int partition) {
-        Expiries due = expiries.get(partition);
-        return Math.min(positions[partition], due == null ? Long.MAX_VALUE : due.position())
-                < serving.held(partition).layers().stream().state().trim();
+    /** Notes the patches whose keys have changed. False if any row may have. */
+    private boolean moveTo(Serving serving) {
+        Optional<HeldRows> rows = serving.rows();
+        if (told == null || !told.hasSameFilesAs(serving)) {
+            return false;
+        }
+        // A reader that has yet to serve the next version may still hold this one when that is no longer kept.
+        if (rows.isEmpty()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The reader's version is no longer kept");
+        }
+        Dataset dataset = serving.view().dataset();
+        Optional<List<Long>> changed =
+                told.rows().flatMap(before -> RowChanges.between(dataset, before, rows.get()));
+        if (changed.isEmpty()) {
+            return false;
+        }
+        Version version = States.version(dataset, serving.version()).orElseThrow();
+        List<Long> holders = Stream.concat(patches.stream(), changed.get().stream())
+                .flatMap(patch -> RowChanges.holder(dataset, version, patch).stream())
+                .toList();
+        if (holders.size() < patches.size() + changed.get().size()) {
+            return false;
+        }
+        patches = holders;
+        told = serving;
+        return true;
     }
 
     private void tellSwap(Serving serving) {
-        Map<Integer, Expiries> unexpired = new HashMap<>();
-        long ttlMs = serving.view().dataset().getSpec().getTtlMs();
-        long[] now = new long[serving.view().partitions()];
+        ChangeCursor[] now = new ChangeCursor[serving.view().partitions()];
+        Arrays.fill(now, ChangeCursor.getDefaultInstance());
         for (int partition : serving.partitions()) {
-            if (ttlMs > 0) {
-                unexpired.put(partition, serving.read(partition, layers -> pastExpired(serving, layers, ttlMs)));
-            }
-            now[partition] = announce(serving, partition, 0);
+            now[partition] = serving.changedKeys(partition).fromNow();
+            announce(serving, partition, 0);
         }
         listener.onSwap(serving.version());
         refused.clear();
-        positions = now;
-        expiries = unexpired;
+        cursors = now;
+        patches = List.of();
         told = serving;
         erasuresUntold = false;
-    }
-
-    private static Expiries pastExpired(Serving serving, Layers layers, long ttlMs) {
-        Expiries expiries = new Expiries(layers.lowestCut(), ttlMs);
-        if (layers.beneath().checkpoint() != null) {
-            expiries.addCheckpoint(layers, new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP));
-        }
-        while (!expiries.peek(layers.stream()).isEmpty()) {
-            expiries.drop();
-        }
-        return expiries;
     }
 
     /** Replicas show writes late, and a listener that reads a key it was told of must not get the value before. */
@@ -206,48 +224,59 @@ final class ChangeNotifier implements Runnable {
         return position;
     }
 
+    /** False if it can't tell what has changed. */
     private boolean tellChanges(Serving serving, int partition) {
-        StreamChunk chunk =
-                serving.read(partition, layers -> layers.stream().readChunk(positions[partition], CHUNK_BYTES));
-        if (chunk == null) {
-            return false;
-        }
-        if (isBehindTrim(serving, partition)) {
+        ChangeCursor from = cursors[partition];
+        if (from.getCaughtUp()
+                && from.getLayersDone() == patches.size()
+                && from.getPosition() == serving.held(partition).layers().stream().state().position()) {
             return true;
         }
-        tellKeys(serving, partition, Lists.transform(chunk.entries(WRITES), StreamEntry::key));
-        if (chunk.entries(Set.of(Kind.ERASURE)).stream().anyMatch(StreamErasures::erases)) {
-            erasuresUntold = true;
+        ChangedKeys changed = serving.changedKeys(partition);
+        Keys keys = new Keys();
+        Optional<ChangeCursor> next = serving.read(partition, _ -> changed.step(from, patches, keys));
+        if (next.isPresent()) {
+            tellKeys(serving, partition, keys.found);
+            changed.requireUnchanged();
+            cursors[partition] = next.get();
         }
-        positions[partition] = chunk.to();
-        return true;
+        return next.isPresent();
     }
 
-    private boolean tellExpiries(Serving serving, int partition) {
-        Expiries due = expiries.get(partition);
-        if (due == null) {
-            return false;
+    private final class Keys extends Proposals {
+        final List<byte[]> found = new ArrayList<>();
+
+        Keys() {
+            super(CHUNK_BYTES);
         }
-        List<byte[]> keys = serving.read(partition, layers -> due.peek(layers.stream()));
-        if (keys.isEmpty()) {
-            return false;
+
+        @Override
+        protected void take(byte[] key) {
+            found.add(key);
         }
-        tellKeys(serving, partition, keys);
-        due.drop();
-        return true;
+
+        @Override
+        protected boolean addErasure(KeyPrint print, long offset) {
+            erasuresUntold = true;
+            return true;
+        }
+
+        @Override
+        protected boolean isFull() {
+            return found.size() >= STEP_KEYS;
+        }
     }
 
     private void tellKeys(Serving serving, int partition, List<byte[]> keys) {
         Dataset dataset = serving.view().dataset();
         RowReader reader =
                 new RowReader(serving.held(partition).layers(), serving.view().codec(), ColdPagePolicy.MAP);
-        Set<ByteBuffer> seen = new HashSet<>();
         List<Row> rows = new ArrayList<>();
         long bytes = 0;
         long shownAt = 0;
         KeyShare share = serving.share(partition);
         for (byte[] key : keys) {
-            if (!share.has(key) || !seen.add(ByteBuffer.wrap(key))) {
+            if (!share.has(key)) {
                 continue;
             }
             RowReader.Resolved row = serving.read(partition, _ -> read(reader, key));

@@ -1,5 +1,11 @@
 package dev.tarn.embedded;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import dev.tarn.server.rows.ChangedKeys;
+import dev.tarn.protocol.control.RowChanges;
+import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
@@ -146,12 +152,21 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
 
     /** A stream that was fetched again may have writes that an earlier release had left out. */
     @SuppressWarnings("ReferenceEquality")
-    boolean hasSameRowsAs(Serving other) {
-        return version == other.version
-                && announced == other.announced
+    boolean hasSameFilesAs(Serving other) {
+        return announced == other.announced
                 && Arrays.stream(partitions)
-                        .allMatch(partition -> view.replica(partition) == other.view.replica(partition))
-                && view.codec().schemas().currentId()
-                        == other.view.codec().schemas().currentId();
+                        .allMatch(partition -> view.replica(partition) == other.view.replica(partition));
+    }
+
+    /** Empty once the version is no longer kept. */
+    Optional<HeldRows> rows() {
+        return States.version(view.dataset(), version)
+                .map(kept -> RowChanges.rows(view.dataset(), kept, view.codec().schemas().currentId()));
+    }
+
+    /** Throws as {@link #held} does. */
+    ChangedKeys changedKeys(int partition) {
+        var _ = held(partition);
+        return new ChangedKeys(requireNonNull(view.replica(partition)), version, view.dataset());
     }
 }

@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import dev.tarn.client.changes.PageSource;
+import dev.tarn.client.changes.ChangeCall;
 import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.read.Codings;
@@ -55,6 +57,7 @@ public final class TarnClient implements AutoCloseable {
     private final Reader reader;
     private final Writer writer;
     private final WriteCounter counter;
+    private final PageSource changePages;
     private final String region;
     private final Admin admin;
 
@@ -82,6 +85,7 @@ public final class TarnClient implements AutoCloseable {
         writer = new Writer(
                 loop, this.log, control, commands, new Handover(loop, transport, this.log, router, lifetime), lifetime);
         counter = new WriteCounter(loop, transport, control, region, commands::newId);
+        changePages = new PageSource(loop, transport, region);
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {
@@ -248,6 +252,21 @@ public final class TarnClient implements AutoCloseable {
     /** A dataset of Avro records. The handle is cheap, and follows the name if the dataset is replaced. */
     public RecordDataset records(String dataset) {
         return new RecordDataset(dataset, reader, writer);
+    }
+
+    /** The rows that have changed since a token, or all rows. See {@link Changes}. */
+    public Changes changes(String dataset, ChangeOptions options) {
+        return await(changesAsync(dataset, options));
+    }
+
+    public CompletableFuture<Changes> changesAsync(String dataset, ChangeOptions options) {
+        CompletableFuture<Changes> result = lifetime.bound(new CompletableFuture<>());
+        try {
+            new ChangeCall(loop, control, changePages, dataset, options, result).start();
+        } catch (TarnException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
     }
 
     /** For an embedded reader: the same handle, with its reads answered by another source. */

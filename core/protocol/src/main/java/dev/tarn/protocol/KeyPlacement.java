@@ -49,8 +49,13 @@ public record KeyPlacement(int partitions, int columns, int doublings) implement
         return partitionOfHash(prefixHash(bytes, offset, length));
     }
 
-    private int partitionOfHash(long hash) {
-        int range = KeyHash.partition(hash, partitions);
+    /** By a key's {@link #prefixHash}. */
+    public int partitionOfHash(long hash) {
+        return partitionOfRange(KeyHash.partition(hash, partitions));
+    }
+
+    /** Hashes fall into as many equal ranges as there are partitions. */
+    public int partitionOfRange(int range) {
         return doublings == 0
                 ? range
                 : (range >>> doublings)

@@ -45,6 +45,11 @@ public final class Limits {
 
     public static final int NESTING_DEPTH = 64;
     public static final int TOKEN_CHARS = 256 << 10;
+
+    /** That one consumer of changes follows. Its token has up to about 100 bytes for each. */
+    public static final int PARTITIONS_PER_PART = 1024;
+
+    public static final int CHANGE_WAIT_MS = 30_000;
     /** One log record: the largest key and value, with room for framing. */
     public static final int LOG_RECORD_BYTES = VALUE_BYTES + (64 << 10);
 

@@ -26,6 +26,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());
             case FETCH_CODING -> checkRead(caller, call.getFetchCoding().getDatasetId());
             case SCAN_ROWS -> check(caller, call.getScanRows());
+            case READ_CHANGES -> checkRead(caller, call.getReadChanges().getDatasetId());
             case FIND_LEDGER_END -> checkRead(caller, call.getFindLedgerEnd());
             // An erasure that a push proposes is a part of a restore.
             case ERASE ->

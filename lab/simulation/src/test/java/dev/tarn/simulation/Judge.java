@@ -1,5 +1,6 @@
 package dev.tarn.simulation;
 
+import java.util.Collections;
 import com.google.common.primitives.Ints;
 import dev.tarn.simulation.Oracle.Version;
 import java.util.ArrayList;
@@ -51,7 +52,11 @@ final class Judge {
     /** What a replica said that a write had found in a version: a row, and so many of its fields. */
     record Count(int write, long version, boolean hadRow, int fields) {}
 
+    /** A consumer of changes was reset between two versions, and nothing but those can explain that. */
+    record Reset(String consumer, long from, long to) {}
+
     private final Oracle oracle;
+    private final List<Reset> resets = new ArrayList<>();
     private final List<Count> counts = new ArrayList<>();
     private final List<Long> savedMs = new ArrayList<>();
     private final List<Seen> seen = new ArrayList<>();
@@ -106,6 +111,10 @@ final class Judge {
         counts.add(count);
     }
 
+    void add(Reset reset) {
+        resets.add(reset);
+    }
+
     /** For a loss, which takes writes back: from now on only answers from this version on are judged. */
     void startOverAt(long version) {
         seen.clear();
@@ -136,7 +145,19 @@ final class Judge {
             }
         }
         counts.forEach(this::check);
+        resets.forEach(this::check);
         return seen.size();
+    }
+
+    /** Neither a patch nor a new number for the same rows may cost a snapshot. */
+    private void check(Reset reset) {
+        List<Version> before = numbers.floorEntry(reset.from()).getValue();
+        List<Version> after = numbers.floorEntry(reset.to()).getValue();
+        if (before.size() == 1
+                && after.size() == 1
+                && Collections.indexOfSubList(after.getFirst().pushes(), before.getFirst().pushes()) == 0) {
+            throw new AssertionError(reset + " was needless, from " + before + " to " + after);
+        }
     }
 
     private void check(Count count) {

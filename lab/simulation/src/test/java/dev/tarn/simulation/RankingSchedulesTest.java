@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** The simulated users' schedules on datasets that are placed by a prefix, with lists and reads of kept versions beside them. */
+/** The simulated users' schedules on datasets that are placed by a prefix, with lists, reads of kept versions and consumers of changes beside them. */
 class RankingSchedulesTest {
     private static final long SCHEDULES = Long.getLong("simulation.schedules", 2_000);
 
     private final Multiset<String> done = ConcurrentHashMultiset.create();
 
     @Test
-    void everyListAndEveryKeptVersionIsTheOracles() {
+    void everyListKeptVersionAndChangeIsTheOracles() {
         run(400, simulation -> new LifecycleUser(simulation, done).run());
         run(2_000, simulation -> new LifecycleUser(simulation, done, 1).run());
         run(
@@ -37,7 +37,9 @@ class RankingSchedulesTest {
                             "earlier version by label",
                             "call by label",
                             "version below the session's floor")
-                    .contains("whole list", "list that was cut short", "replica's list", "embedded answer");
+                    .contains("whole list", "list that was cut short", "replica's list", "embedded answer")
+                    .contains("whole copy", "changes with more", "consumer that resumes", "reset")
+                    .contains("new version without a reset", "erased row that a consumer had", "growth");
         }
     }
 
@@ -50,6 +52,7 @@ class RankingSchedulesTest {
                     World world = simulation.world;
                     world.keys = UserKeys.PLACED;
                     List<EmbeddedCore> readers = new ArrayList<>();
+                    List<ChangeReads> consumers = new ArrayList<>();
                     world.moreReads = reads -> {
                         SimClient host = world.newClient("host of " + reads.name, world.pick(World.REGIONS));
                         reads.embedded = SimApplication.embed(
@@ -60,8 +63,10 @@ class RankingSchedulesTest {
                         readers.add(reads.embedded);
                         new KeptReads(world, reads, done).readOften();
                         new ListReads(world, reads, done).start();
+                        consumers.add(new ChangeReads(world, reads, done));
                     };
                     user.accept(simulation);
+                    consumers.forEach(ChangeReads::end);
                     for (EmbeddedCore reader : readers) {
                         done.add("embedded answer", (int) reader.status().localReads());
                         world.scheduler.await(RandomUser.PATIENCE_MS, "Closing an embedded reader", reader.close());

@@ -55,6 +55,10 @@ final class UserReads {
                 : world.pick(clients).tarn().records(name);
     }
 
+    SimClient anyClient() {
+        return world.pick(clients);
+    }
+
     boolean isStopped() {
         return stopped;
     }

@@ -214,7 +214,7 @@ class HttpTest {
                 several.at("/requestBody/content/application~1json/example").toString();
         assertFits(api, several.at("/requestBody/content/application~1json/schema"), Json.parse(gets));
         assertFits(api, several.at("/responses/200/content/application~1json/schema"), body(postGets(gets)));
-        assertThat(api.get("paths")).hasSize(20);
+        assertThat(api.get("paths")).hasSize(21);
         assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
                 .map(JsonNode::asText)
                 .contains("REVISION_REQUIRED", "REVISION_OUTDATED")

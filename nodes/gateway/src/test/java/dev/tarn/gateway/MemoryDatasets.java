@@ -2,6 +2,8 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
@@ -311,6 +313,11 @@ final class MemoryDatasets implements Datasets, Management {
     @Override
     public GroupAdmin group(String name) {
         throw new TarnException(ErrorCode.NOT_FOUND, "There is no group named " + name);
+    }
+
+    @Override
+    public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
+        throw new UnsupportedOperationException("Changes need servers");
     }
 
     @Override

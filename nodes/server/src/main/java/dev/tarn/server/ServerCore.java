@@ -463,6 +463,7 @@ public final class ServerCore implements CallHandler {
             case FETCH_BASE -> replication.answer(call.getFetchBase());
             case FETCH_CODING -> replication.answer(call.getFetchCoding());
             case SCAN_ROWS -> replication.answer(call.getScanRows());
+            case READ_CHANGES -> replication.answer(call.getReadChanges(), arrivedMs);
             case ASK_MARKS -> replication.answer(call.getAskMarks());
             case HAND_OVER -> replication.answer(call.getHandOver());
             case DIGEST -> replication.answer(call.getDigest());

@@ -2,6 +2,7 @@ package dev.tarn.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.cli.read.ChangesCommand;
 import com.google.common.io.Resources;
 import dev.tarn.cli.cluster.ClusterCommand;
 import dev.tarn.cli.cluster.LocalCommand;
@@ -57,6 +58,7 @@ public final class Tarn {
             DatasetCommand.class,
             GetCommand.class,
             ListCommand.class,
+            ChangesCommand.class,
             ExplainCommand.class,
             FeedsCommand.class,
             SizeCommand.class,

@@ -1,5 +1,7 @@
 package dev.tarn.protocol.get;
 
+import org.jspecify.annotations.Nullable;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
@@ -17,6 +19,10 @@ public final class ListedKeys {
     /** With the comma that ends it. */
     private byte[] prefix = {};
 
+    /** Set if the prefix is known by its {@link #hash} alone. */
+    private @Nullable KeyPlacement byHash;
+
+    private long hash;
     private byte[] bytes = {};
 
     /** Where each key's length lies, and then where the next would. */
@@ -32,7 +38,15 @@ public final class ListedKeys {
     public void begin(byte[] request, int start, int length) {
         prefix = Arrays.copyOfRange(request, start, start + length + 1);
         prefix[length] = ',';
+        byHash = null;
         bytes = bytes.length > RETAINED_BYTES ? new byte[0] : bytes;
+        clear();
+    }
+
+    /** For a prefix of which only the hash is known. */
+    public void begin(KeyPlacement placement, long prefixHash) {
+        byHash = placement;
+        hash = prefixHash;
         clear();
     }
 
@@ -47,7 +61,7 @@ public final class ListedKeys {
     }
 
     public long prefixHash() {
-        return KeyHash.of(prefix, 0, prefix.length - 1);
+        return byHash != null ? hash : KeyHash.of(prefix, 0, prefix.length - 1);
     }
 
     /** Until this is called, the caller vouches that no key is offered twice. */
@@ -61,6 +75,9 @@ public final class ListedKeys {
     /** Whether the key whose length lies at that index has the prefix. */
     public boolean matches(byte[] from, int at) {
         int key = at + Short.BYTES;
+        if (byHash != null) {
+            return byHash.prefixHash(from, key, LittleEndian.getUnsignedShort(from, at)) == hash;
+        }
         return LittleEndian.getUnsignedShort(from, at) >= prefix.length
                 && Arrays.equals(from, key, key + prefix.length, prefix, 0, prefix.length);
     }

@@ -24,6 +24,11 @@ public final class BaseScan {
         sealed = Objects.requireNonNull(base.readable());
     }
 
+    /** Where the next step begins. */
+    public long offset() {
+        return offset;
+    }
+
     /** Hands over about so many bytes of keys and stored values. False if there were no more. */
     public boolean step(int maxBytes, BiConsumer<byte[], byte[]> action) {
         if (offset >= sealed.endOffset()) {

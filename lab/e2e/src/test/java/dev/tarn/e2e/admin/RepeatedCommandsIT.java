@@ -60,6 +60,7 @@ class RepeatedCommandsIT {
     private static final Set<String> READS = Set.of(
             "get",
             "list",
+            "changes",
             "explain",
             "size",
             "cut",

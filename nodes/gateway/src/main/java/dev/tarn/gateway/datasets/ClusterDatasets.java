@@ -1,5 +1,7 @@
 package dev.tarn.gateway.datasets;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ErasureAdmin;
@@ -117,6 +119,11 @@ public record ClusterDatasets(TarnClient client, Admin admin, OverviewCache over
     @Override
     public GroupAdmin group(String name) {
         return admin.group(name);
+    }
+
+    @Override
+    public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
+        return client.changesAsync(dataset, options);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tarn.gateway.datasets;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -30,6 +32,8 @@ public interface Datasets {
      */
     CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer);
+
+    CompletableFuture<Changes> changes(String dataset, ChangeOptions options);
 
     /** See {@link WriteCounter#watch}. */
     CompletableFuture<WriteCounter.Watch> watch(String dataset, Function<Dataset, List<byte[]>> keys, Session session);

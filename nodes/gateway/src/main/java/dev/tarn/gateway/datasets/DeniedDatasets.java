@@ -1,5 +1,7 @@
 package dev.tarn.gateway.datasets;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -60,6 +62,11 @@ public final class DeniedDatasets implements Datasets {
     public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return unlessDenied(dataset, () -> datasets.watch(dataset, keys, session));
+    }
+
+    @Override
+    public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
+        return unlessDenied(dataset, () -> datasets.changes(dataset, options));
     }
 
     @Override

@@ -251,7 +251,7 @@ public final class GetDocument implements Json.Content {
     }
 
     /** JavaScript rounds a number beyond 2^53. */
-    private static final class QuotedLongs extends JsonGeneratorDelegate {
+    static final class QuotedLongs extends JsonGeneratorDelegate {
         QuotedLongs(JsonGenerator json) {
             super(json);
         }

@@ -1,5 +1,7 @@
 package dev.tarn.gateway.datasets;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -47,6 +49,14 @@ public record MeteredDatasets(Datasets datasets, LongConsumer fetched) implement
     public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return datasets.watch(dataset, keys, session);
+    }
+
+    @Override
+    public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
+        return datasets.changes(dataset, options).thenApply(changes -> {
+fetched.accept(changes.sizeBytes());
+return changes;
+});
     }
 
     @Override

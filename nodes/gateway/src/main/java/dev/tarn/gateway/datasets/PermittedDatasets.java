@@ -2,6 +2,8 @@ package dev.tarn.gateway.datasets;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.client.Changes;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -39,6 +41,11 @@ public record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) impl
     public CompletableFuture<WriteCounter.Watch> watch(
             String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return require(Right.WRITE, dataset).thenCompose(_ -> datasets.watch(dataset, keys, session));
+    }
+
+    @Override
+    public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
+        return require(Right.READ, dataset).thenCompose(_ -> datasets.changes(dataset, options));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tarn.gateway.http;
 
+import dev.tarn.gateway.datasets.ChangesDocument;
+import dev.tarn.client.ChangeOptions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.Listing;
@@ -45,6 +47,26 @@ public record HttpCalls(Datasets datasets) {
         JsonObject body = readBody(json, "prefix", "order_by", "limit");
         ReadOptions options = options(body);
         return traced(options, prepareList(dataset, body).apply(options));
+    }
+
+    CompletableFuture<ChangesDocument> changes(String dataset, JsonNode json) {
+        JsonObject body = new JsonObject(json, "from", "part", "wait_ms", "timeout_ms", "longs");
+        ChangeOptions options = ChangeOptions.after(body.textOrNull("from"));
+        if (body.has("part")) {
+            List<JsonNode> part = body.array("part");
+            if (part.size() != 2 || !part.stream().allMatch(JsonNode::isInt)) {
+                throw Inputs.invalid("\"part\" must be two whole numbers, such as [3, 16] for the fourth of 16 parts");
+            }
+            options = options.withPart(part.getFirst().intValue(), part.getLast().intValue());
+        }
+        if (body.has("wait_ms")) {
+            options = options.withWait(Duration.ofMillis(body.count("wait_ms")));
+        }
+        if (body.has("timeout_ms")) {
+            options = options.withTimeout(Duration.ofMillis(body.count("timeout_ms")));
+        }
+        boolean quotesLongs = quotesLongs(body);
+        return datasets.changes(dataset, options).thenApply(changes -> new ChangesDocument(changes, quotesLongs));
     }
 
     /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */

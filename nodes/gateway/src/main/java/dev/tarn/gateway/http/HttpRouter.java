@@ -44,12 +44,12 @@ import java.util.regex.Pattern;
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile(
-            "/v1/(?:datasets/([^/]+)(?:/(get|list|score|write|erase|cut|settings|versions|activate|abort|rollback|grow))?|get|groups/([^/]+)/(activate|rollback))");
+            "/v1/(?:datasets/([^/]+)(?:/(get|list|changes|score|write|erase|cut|settings|versions|activate|abort|rollback|grow))?|get|groups/([^/]+)/(activate|rollback))");
     private static final Pattern ERASURE_PATH = Pattern.compile("/v1/datasets/([^/]+)/erasures/([0-9]{1,18})");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
-    private static final Set<String> CHANGE_NOTHING = Set.of("get", "list", "get_several", "score", "describe", "cut");
+    private static final Set<String> CHANGE_NOTHING = Set.of("get", "list", "changes", "get_several", "score", "describe", "cut");
 
     private record Content(String type, Encoder encoder) {
         static Content json(Json.Content content) {
@@ -217,6 +217,7 @@ final class HttpRouter {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "list" ->
                 read(() -> calls.list(dataset, body), rows -> arrow ? arrow(List.of(rows)) : Content.json(rows));
+            case "changes" -> read(() -> calls.changes(dataset, body), Content::json);
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "erase" -> change(new ErasureCalls(catalog, caller).erase(dataset, body));

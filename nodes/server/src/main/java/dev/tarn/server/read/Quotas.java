@@ -11,7 +11,7 @@ import java.util.Map;
  * Each dataset's read quota on this server. A read's size is known only afterwards, so it is charged then, and reads
  * are refused, ever more of them, once the dataset is over a second's worth in debt. Thread-safe.
  */
-final class Quotas {
+public final class Quotas {
     private static final double BURST_MS = 1000;
     private static final double DEBT_MS_PER_HALVING = 60;
     static final int MAX_DATASETS = 10_000;
@@ -22,11 +22,11 @@ final class Quotas {
             .asMap();
 
     /** The lowest priority that is admitted. */
-    int cutoff(Dataset dataset, Loop clock) {
+    public int cutoff(Dataset dataset, Loop clock) {
         return isLimited(dataset.getQuota()) ? debtOf(dataset).cutoff(clock.nowMs()) : 0;
     }
 
-    void charge(Dataset dataset, int keys, int bytes) {
+    public void charge(Dataset dataset, int keys, int bytes) {
         Quota quota = dataset.getQuota();
         if (isLimited(quota)) {
             debtOf(dataset)

@@ -1,5 +1,6 @@
 package dev.tarn.server.replica;
 
+import dev.tarn.server.rows.Layers;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamState;
@@ -84,6 +85,16 @@ public final class Replica {
             }
         }
         return null;
+    }
+
+    /** Null unless a version that it holds has that patch. */
+    public Layers.@Nullable Beneath patch(long pushId) {
+        return Arrays.stream(versions)
+                .flatMap(version -> version.layers().patches().stream())
+                .map(Layers::beneath)
+                .filter(patch -> patch.pushId() == pushId)
+                .findFirst()
+                .orElse(null);
     }
 
     /**

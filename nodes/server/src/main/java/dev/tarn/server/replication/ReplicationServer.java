@@ -1,5 +1,7 @@
 package dev.tarn.server.replication;
 
+import dev.tarn.server.scan.ChangePages;
+import dev.tarn.proto.ReadChanges;
 import dev.tarn.proto.AskMarks;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseReply;
@@ -53,6 +55,7 @@ public final class ReplicationServer {
     private final Budget outbound;
     private final EmbeddedBudgets embedded;
     private final RowScans scans;
+    private final ChangePages changes;
     private final Watches watches;
 
     public ReplicationServer(Resources resources, Replicas replicas, Budget outbound, EmbeddedBudgets embedded) {
@@ -61,6 +64,7 @@ public final class ReplicationServer {
         this.outbound = outbound;
         this.embedded = embedded;
         scans = new RowScans(resources, outbound);
+        changes = new ChangePages(resources, outbound);
         watches = new Watches(resources);
     }
 
@@ -246,6 +250,11 @@ public final class ReplicationServer {
         HostedReplica replica = find(scan.getDatasetId(), scan.getPartition());
         return scans.answer(replica, scan)
                 .thenApply(page -> Reply.newBuilder().setRowPage(page).build());
+    }
+
+    public CompletableFuture<Reply> answer(ReadChanges read, long arrivedMs) {
+        return changes.answer(find(read.getDatasetId(), read.getPartition()), read, arrivedMs)
+                .thenApply(page -> Reply.newBuilder().setChangePage(page).build());
     }
 
     public CompletableFuture<Reply> answer(WriteCheckpoint write) {

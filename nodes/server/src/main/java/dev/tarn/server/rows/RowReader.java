@@ -131,7 +131,8 @@ public final class RowReader {
         return read(key, _ -> {});
     }
 
-    Resolved read(byte[] key, IntConsumer beforeReading) {
+    /** @param beforeReading is told about how many bytes are to be read */
+    public Resolved read(byte[] key, IntConsumer beforeReading) {
         StreamState state = version.stream().state();
         long erasedAt = erasures.offsetOf(key);
         if (erasedAt >= 0) {

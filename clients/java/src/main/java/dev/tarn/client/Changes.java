@@ -1,0 +1,79 @@
+package dev.tarn.client;
+
+import com.google.common.base.Suppliers;
+import dev.tarn.proto.ChangePage;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.States;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One answer of {@link TarnClient#changes}. A consumer drops all that it has if {@link #reset} is set, applies the {@link #rows} by their ids,
+ * and then keeps {@link #next}. It then has exactly the dataset's rows, as of {@link #lagMs} ago.
+ */
+public final class Changes {
+    private final Dataset dataset;
+    private final boolean reset;
+    private final Supplier<List<ChangedRow>> rows;
+    private final String next;
+    private final boolean more;
+    private final long lagMs;
+    private final long valueBytes;
+
+    @Internal
+    public Changes(Dataset dataset, boolean reset, List<ChangePage.Row> sent, String next, boolean more, long lagMs) {
+        this.dataset = dataset;
+        this.reset = reset;
+        this.next = next;
+        this.more = more;
+        this.lagMs = lagMs;
+        valueBytes = sent.stream().mapToLong(ChangePage.Row::getSerializedSize).sum();
+        // The ids take a digest each, which is for the caller's thread.
+        rows = Suppliers.memoize(() -> {
+            Map<String, ChangedRow> latest = new LinkedHashMap<>();
+            for (ChangePage.Row each : sent) {
+                ChangedRow row = new ChangedRow(dataset, each);
+                latest.put(row.id(), row);
+            }
+            return List.copyOf(latest.values());
+        });
+    }
+
+    /** Any row may have changed, so a snapshot begins with this answer. */
+    public boolean reset() {
+        return reset;
+    }
+
+    /** Each id once. A row may be one that the consumer has already, or the removal of one that it never had. */
+    public List<ChangedRow> rows() {
+        return rows.get();
+    }
+
+    /** A URL-safe token for {@link ChangeOptions#after}, in any process or region. It may be used more than once. */
+    public String next() {
+        return next;
+    }
+
+    /** Whether further rows may be ready. */
+    public boolean more() {
+        return more;
+    }
+
+    /** The version that the rows were read from. */
+    public long version() {
+        return States.currentVersion(dataset).getNumber();
+    }
+
+    /** As a read's, for all that the consumer has once it has applied this. It is unknown while there is {@link #more}. */
+    public long lagMs() {
+        return lagMs;
+    }
+
+    /** About what the rows take in memory. */
+    @Internal
+    public long sizeBytes() {
+        return valueBytes;
+    }
+}

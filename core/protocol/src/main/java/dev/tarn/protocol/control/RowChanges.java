@@ -1,0 +1,102 @@
+package dev.tarn.protocol.control;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.HeldRows;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Tells which layers have the keys that may read differently in two versions. It compares rows and not numbers, since a group's other
+ * member or an aborted canary changes the number alone. A layer is named by its patch's id, or by its place in the version.
+ */
+public final class RowChanges {
+    public static final long CHECKPOINT = 0;
+    public static final long BASE = -1;
+
+    private RowChanges() {}
+
+    /** @param schemaId that under which rows are shown */
+    public static HeldRows rows(Dataset dataset, Version version, int schemaId) {
+        Hasher reading = Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putInt(schemaId)
+                .putInt(dataset.getLossesAccepted());
+        // A checkpoint may hold lost writes, which an earlier version of the same push lacks.
+        States.push(dataset, version.getPushId()).stream()
+                .flatMap(top -> top.getKeptLossesList().stream())
+                .forEach(loss -> reading.putBytes(loss.toByteArray()));
+        Push full = States.pushBeneath(dataset, version.getPushId()).orElse(Push.getDefaultInstance());
+        return HeldRows.newBuilder()
+                .setPush(full.getId())
+                .setFirstPush(full.getRepeats() != 0 ? full.getRepeats() : full.getId())
+                .setReading(reading.hash().asLong())
+                .addAllPatches(version.getPatchesList())
+                .build();
+    }
+
+    /** With the stream from the version's cut on, they have every key. */
+    public static List<Long> allLayers(HeldRows rows) {
+        return Stream.concat(Stream.of(CHECKPOINT, BASE), rows.getPatchesList().stream())
+                .toList();
+    }
+
+    /** The patches that only one of the two has. Empty if any row may differ. */
+    public static Optional<List<Long>> between(Dataset dataset, HeldRows before, HeldRows now) {
+        // A repeat has a later cut, and so hides streamed writes.
+        boolean samePush =
+                before.getPush() == now.getPush() || (before.getFirstPush() == now.getFirstPush() && !dataset.getStreamed());
+        if (!samePush || before.getReading() != now.getReading()) {
+            return Optional.empty();
+        }
+        List<Long> had = new ArrayList<>(before.getPatchesList());
+        List<Long> has = now.getPatchesList();
+        List<Long> merged = has.isEmpty() ? List.of() : merges(dataset, has.get(0));
+        int shared = commonStart(had, merged);
+        had.subList(0, shared).clear();
+        if (shared > 0 && shared == merged.size()) {
+            had.add(0, has.get(0));
+        }
+        int kept = commonStart(had, has);
+        // Without a patch, a key may show writes that expire, and that lie below all that a snapshot has read.
+        if (kept < had.size() && dataset.getSpec().getTtlMs() > 0) {
+            return Optional.empty();
+        }
+        return Optional.of(Stream.concat(had.stream().skip(kept), has.stream().skip(kept))
+                .distinct()
+                .toList());
+    }
+
+    /** The layer that has that one's keys now: itself, or the merge that took it in. Empty if none is sure to. */
+    public static Optional<Long> holder(Dataset dataset, Version version, long layer) {
+        if (layer == CHECKPOINT || layer == BASE || version.getPatchesList().contains(layer)) {
+            return Optional.of(layer);
+        }
+        Optional<Long> merge = version.getPatchesList().stream()
+                .filter(patch -> merges(dataset, patch).contains(layer))
+                .findFirst();
+        boolean isKept = States.withFormer(dataset).stream()
+                .anyMatch(kept -> kept.getPatchesList().contains(layer));
+        // An erased prefix's keys are sought only in the version's own layers, and a rewrite has dropped them from this one.
+        boolean mayLackErased = dataset.getSpec().getPlacingColumns() > 0
+                && States.push(dataset, layer).filter(patch -> patch.getStoredAs() != 0).isPresent();
+        return merge.or(() -> Optional.of(layer).filter(own -> isKept && !mayLackErased));
+    }
+
+    private static List<Long> merges(Dataset dataset, long patch) {
+        return States.push(dataset, patch).map(Push::getMergesList).orElse(List.of());
+    }
+
+    private static int commonStart(List<Long> one, List<Long> other) {
+        int count = 0;
+        while (count < Math.min(one.size(), other.size()) && one.get(count).equals(other.get(count))) {
+            count++;
+        }
+        return count;
+    }
+}
