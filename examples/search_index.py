@@ -26,7 +26,14 @@ class Index:
         """Returns once it has all that was saved before the call. A service would simply go on calling."""
         begun = time.monotonic()
         while True:
-            changes = client.records(NAME).changes(self.token, wait=0.2)
+            asked = time.monotonic()
+            try:
+                changes = client.records(NAME).changes(self.token, wait=0.2)
+            except tarn.TarnError as error:
+                if error.code not in ("UNAVAILABLE", "OVERLOADED", "SESSION_AHEAD"):
+                    raise
+                time.sleep(1)
+                continue
             if changes.reset:
                 self.documents.clear()
             for row in changes.rows:
@@ -35,7 +42,7 @@ class Index:
                 else:
                     self.documents[row.id] = row.key, row.value["title"]
             self.token = changes.next
-            if changes.lag_ms < 1000 * (time.monotonic() - begun):
+            if changes.lag_ms < 1000 * (asked - begun):
                 return
 
     def search(self, word: str) -> list[str]:
@@ -68,8 +75,11 @@ with tarn.Client(gateway) as client:
     show("An erasure")
     push({"bo": "manager", "cy": "engineer", "eve": "engineer"}, "--as-of", profiles.cut())
     show("The next push")
+    profiles.delete("cy")
+
+if other_gateway != gateway:
+    input("Stop the first gateway's region, and press Enter.\n")
 
 # The cluster keeps nothing for a consumer, so after the loss of a region the token works in any other.
 with tarn.Client(other_gateway) as client:
-    client.records(NAME).delete("cy")
-    show("Elsewhere")
+    show("Another region")

@@ -321,3 +321,19 @@ def test_any_read_takes_a_prefix(client: tarn.Client) -> None:
     assert (arrays.keys, list(arrays.arrays["n"])) == ([(0, "i,0"), (0, "i,1"), (0, "i,2")], [0, 1, 2])
     none, one = client.get_many([(rows, tarn.Prefix(7), None), (rows.session(rows.token), best.keys[:1], ["n"])])
     assert (none.keys, none.values, one.values) == ([], [], [{"n": 5}])
+
+
+def test_changes_go_on_from_a_token(client: tarn.Client) -> None:
+    rows = client.records(f"python-{uuid4().hex}")
+    fields = [{"name": name, "type": "long"} for name in ("member", "item", "n")]
+    rows.define(["member", "item"], {"type": "record", "name": "Row", "fields": fields}, partitions=1)
+    changes = rows.changes(part=(0, 1))
+    assert (changes.reset, changes.rows) == (True, [])
+
+    rows.put((1, 2), {"n": 3})
+    put = rows.changes(changes.next, wait=30)
+    assert (put.reset, [(row.key, row.value) for row in put.rows]) == (False, [((1, 2), {"n": 3})])
+    rows.erase([(1, 2)])
+    assert set(rows.changes(put.next, wait=30).rows) == {tarn.ChangedRow(put.rows[0].id, None, None)}
+    with pytest.raises(ValueError, match="wait"):
+        rows.changes(wait=31)

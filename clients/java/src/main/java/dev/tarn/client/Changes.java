@@ -4,9 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.States;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +18,7 @@ public final class Changes {
     private final String next;
     private final boolean more;
     private final long lagMs;
-    private final long valueBytes;
+    private final long sizeBytes;
 
     @Internal
     public Changes(Dataset dataset, boolean reset, List<ChangePage.Row> sent, String next, boolean more, long lagMs) {
@@ -29,16 +27,9 @@ public final class Changes {
         this.next = next;
         this.more = more;
         this.lagMs = lagMs;
-        valueBytes = sent.stream().mapToLong(ChangePage.Row::getSerializedSize).sum();
+        sizeBytes = sent.stream().mapToLong(ChangePage.Row::getSerializedSize).sum();
         // The ids take a digest each, which is for the caller's thread.
-        rows = Suppliers.memoize(() -> {
-            Map<String, ChangedRow> latest = new LinkedHashMap<>();
-            for (ChangePage.Row each : sent) {
-                ChangedRow row = new ChangedRow(dataset, each);
-                latest.put(row.id(), row);
-            }
-            return List.copyOf(latest.values());
-        });
+        rows = Suppliers.memoize(() -> sent.stream().map(row -> new ChangedRow(dataset, row)).toList());
     }
 
     /** Any row may have changed, so a snapshot begins with this answer. */
@@ -46,7 +37,7 @@ public final class Changes {
         return reset;
     }
 
-    /** Each id once. A row may be one that the consumer has already, or the removal of one that it never had. */
+    /** Apply them in order. A row may be one that the consumer has already, or the removal of one that it never had. */
     public List<ChangedRow> rows() {
         return rows.get();
     }
@@ -74,6 +65,6 @@ public final class Changes {
     /** About what the rows take in memory. */
     @Internal
     public long sizeBytes() {
-        return valueBytes;
+        return sizeBytes;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.client.changes;
 
+import java.util.Deque;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Changes;
 import dev.tarn.client.control.ControlView;
@@ -19,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -117,19 +117,19 @@ public final class ChangeCall {
         pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
     }
 
-    /** Asks the partitions in turn, each until it has caught up, or until the answer is full. */
+    /** Asks the partitions in turn, each for one page, until the answer is full. */
     private final class Round {
         private final ClusterState state;
         private final Dataset dataset;
         private final ChangeToken.Builder next;
         private final int[] partitions;
         private final long endMs = loop.nowMs() + ROUND_MS;
-        private final Queue<Integer> due = new ArrayDeque<>();
+        private final Deque<Integer> due = new ArrayDeque<>();
         private final List<ChangePage.Row> rows = new ArrayList<>();
         private long freshAsOfMs;
         private long bytes;
         private int running;
-        private boolean advanced;
+        private boolean more;
         private boolean lost;
         private @Nullable TarnException failure;
 
@@ -163,7 +163,11 @@ public final class ChangeCall {
             return lost
                     || news != null
                     || bytes >= ANSWER_BYTES
-                    || loop.nowMs() >= (advanced ? Math.min(endMs, deadlineMs) : deadlineMs);
+                    || loop.nowMs() >= (hasAdvanced() ? Math.min(endMs, deadlineMs) : deadlineMs);
+        }
+
+        private boolean hasAdvanced() {
+            return more || !rows.isEmpty();
         }
 
         private ReadChanges call(int index) {
@@ -198,15 +202,12 @@ public final class ChangeCall {
             } else if (!page.hasCursor()) {
                 lost = true;
             } else if (bytes > 0 && bytes + page.getSerializedSize() > Limits.REQUEST_BYTES) {
-                due.add(index);
+                due.addFirst(index);
             } else {
                 rows.addAll(page.getRowsList());
                 bytes += page.getRowsCount() > 0 ? page.getSerializedSize() : 0;
                 next.setCursors(index, page.getCursor());
-                advanced |= page.getRowsCount() > 0 || !page.getCursor().getCaughtUp();
-                if (!page.getCursor().getCaughtUp()) {
-                    due.add(index);
-                }
+                more |= !page.getCursor().getCaughtUp();
             }
         }
 
@@ -218,7 +219,7 @@ public final class ChangeCall {
                 retry(new TarnException(ErrorCode.UNAVAILABLE, "The rows of " + name + " kept being replaced"));
             } else if (newer != null) {
                 fetch(newer);
-            } else if (failure != null && (!advanced || isFinal(failure))) {
+            } else if (failure != null && (!hasAdvanced() || isFinal(failure))) {
                 retry(failure);
             } else {
                 finish();
@@ -244,7 +245,7 @@ public final class ChangeCall {
         }
 
         private void finish() {
-            boolean more = failure != null || !due.isEmpty();
+            more |= failure != null || !due.isEmpty();
             next.setTurn(due.isEmpty() ? 0 : due.element());
             if (rows.isEmpty() && !reset && !more && loop.nowMs() < waitEndMs) {
                 token = next.build();

@@ -34,6 +34,10 @@ public record ChangesDocument(Changes changes, boolean quotesLongs) implements J
             json.writeFieldName("key");
             if (key.isArray()) {
                 GetDocument.writeKey(key, quotesLongs, json);
+            } else if (key.isObject()) {
+                json.writeStartObject();
+                json.writeStringField("base64", key.get("base64").asText());
+                json.writeEndObject();
             } else {
                 json.writeString(key.asText());
             }

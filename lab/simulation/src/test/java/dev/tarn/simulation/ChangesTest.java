@@ -1,0 +1,211 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.function.BooleanSupplier;
+import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.ChangedRow;
+import dev.tarn.client.Changes;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What a consumer of changes is spared, and snapshots that are too long for {@link RankingSchedulesTest}'s few keys. */
+class ChangesTest {
+    private static final int KEYS = 120;
+
+    @Test
+    void aPatchAndItsRollbackGiveOnlyItsKeysAndARepeatNothing() {
+        Quiet.play(DatasetSpec.newBuilder().setKeep(4), quiet -> {
+            load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+            SimApplication application = new SimApplication(quiet.world, "application", "east", List.of(0));
+            application.start();
+            Copy copy = new Copy(quiet).catchUp();
+
+            load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+            assertThat(copy.catchUp().told).isEmpty();
+            load(quiet, PushOptions.DEFAULT.asPatch(), 3, 5, 2);
+            assertThat(copy.catchUp().told).containsExactlyInAnyOrder(3L, 4L);
+            assertThat(application.behind()).isEmpty();
+            quiet.await(quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).rollBack(null, false));
+            assertThat(copy.catchUp().told).containsExactlyInAnyOrder(3L, 4L);
+
+            assertThat(copy.resets).isOne();
+            assertThat(application.behind()).isEmpty();
+            assertThat(application.swaps).isOne();
+        });
+    }
+
+    @Test
+    void aSnapshotGoesOnThroughAGrowthCheckpointsAndARewrite() {
+        List<Consumer<Quiet>> events = List.of(
+                quiet -> {
+                    quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
+                    awaitUntil(quiet, () -> Partitions.count(quiet.dataset()) == 4);
+                },
+                quiet -> {
+                    long before = States.currentVersion(quiet.dataset()).getPushId();
+                    awaitUntil(quiet, () -> States.currentVersion(quiet.dataset()).getPushId() != before);
+                },
+                quiet -> {
+                    ErasuresTest.erase(quiet, 1);
+                    awaitUntil(quiet, () -> quiet.dataset().getPushesList().stream().anyMatch(push -> push.getStoredAs() != 0));
+                });
+        for (Consumer<Quiet> event : events) {
+            // In the checkpoint, and in the base.
+            for (int answers : List.of(4, 25)) {
+                Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000).setPurgeMs(120_000), quiet -> {
+                    load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+                    LongStream.range(KEYS - 10, KEYS + 30).forEach(key -> quiet.put(key, 2));
+                    quiet.runFor(50_000);
+                    Copy copy = new Copy(quiet);
+                    LongStream.range(0, answers).forEach(_ -> assertThat(copy.step().more()).isTrue());
+                    event.accept(quiet);
+                    copy.catchUp();
+                });
+            }
+        }
+    }
+
+    @Test
+    void restoredValuesAreToldAsTheyExpire() {
+        Quiet.play(DatasetSpec.newBuilder().setTtlMs(60_000), quiet -> {
+            for (long key = 0; key < 12; key++) {
+                quiet.put(key * 7 % 12, 1);
+                quiet.runFor(2_000);
+            }
+            quiet.restore(quiet.backUp());
+            quiet.put(20, 1);
+            Copy copy = new Copy(quiet).catchUp();
+            assertThat(copy.rows).hasSize(13);
+
+            for (int left = 12; left > 0; left -= 3) {
+                int most = left;
+                awaitUntil(quiet, () -> served(quiet).size() <= most);
+                quiet.runFor(2_000);
+                copy.drain();
+                assertThat(copy.rows).hasSizeBetween(served(quiet).size(), most);
+            }
+            quiet.runFor(60_000);
+            assertThat(copy.catchUp().rows).isEmpty();
+            assertThat(copy.resets).isOne();
+        });
+    }
+
+    @Test
+    void onlyAConsumerThatATrimHasOvertakenIsReset() {
+        Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000), quiet -> {
+            LongStream.range(0, 10).forEach(key -> quiet.put(key, 1));
+            Copy steady = new Copy(quiet).catchUp();
+            Copy away = new Copy(quiet).catchUp();
+            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(Rows.write(3, PlainReplay.Change.DELETE, 2))));
+            for (int turn = 0; turn < 40; turn++) {
+                steady.catchUp();
+            }
+            assertThat(steady.resets).isOne();
+            assertThat(away.catchUp().resets).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void aTokenMustFitItsCall() {
+        Quiet.play(quiet -> {
+            String token = quiet.await(quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.SNAPSHOT.withPart(1, 3))).next();
+            Map.of(
+                            "is for part 1 of 3",
+                            quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.after(token).withPart(2, 3)),
+                            "from another dataset",
+                            quiet.client.tarn().changesAsync("other", ChangeOptions.after(token)),
+                            "malformed",
+                            quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.after(token.substring(4))))
+                    .forEach((message, call) -> assertThatThrownBy(call::join).hasMessageContaining(message));
+        });
+    }
+
+    private static void awaitUntil(Quiet quiet, BooleanSupplier holds) {
+        for (int second = 0; !holds.getAsBoolean(); second++) {
+            assertThat(second).isLessThan(300);
+            quiet.runFor(1_000);
+        }
+    }
+
+    private static void load(Quiet quiet, PushOptions options, long from, long to, long stamp) {
+        PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), Rows.DATASET, quiet.cut(), 0, options));
+        byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp));
+        TaskWriter writer = job.newTask(1 << 20);
+        LongStream.range(from, to).forEach(key -> quiet.await(writer.putAsync(Keys.bytes(key), value)));
+        quiet.await(job.seal(List.of(quiet.await(writer.finish()))));
+        quiet.await(job.awaitDone());
+    }
+
+    private static Map<Long, Long> served(Quiet quiet) {
+        List<byte[]> keys = LongStream.range(0, 2 * KEYS).mapToObj(Keys::bytes).toList();
+        List<byte[]> values = quiet.await(quiet.client.tarn().raw(Rows.DATASET).getAllAsync(keys, ReadOptions.DEFAULT)).values();
+        Map<Long, Long> rows = new TreeMap<>();
+        for (int key = 0; key < keys.size(); key++) {
+            if (values.get(key) != null) {
+                rows.put((long) key, Rows.decode(key, values.get(key)).whole());
+            }
+        }
+        return rows;
+    }
+
+    private static final class Copy {
+        final Quiet quiet;
+        final Map<String, Map.Entry<Long, Long>> rows = new HashMap<>();
+
+        /** By the last catching up. */
+        final List<Long> told = new ArrayList<>();
+
+        int resets;
+        String token;
+
+        Copy(Quiet quiet) {
+            this.quiet = quiet;
+        }
+
+        Changes step() {
+            Changes changes = quiet.await(quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.after(token)));
+            if (changes.reset()) {
+                resets++;
+                rows.clear();
+            }
+            for (ChangedRow row : changes.rows()) {
+                long key = row.key() == null ? -1 : row.key().asLong();
+                told.add(key);
+                rows.compute(row.id(), (_, _) -> row.isGone() ? null : Map.entry(key, Rows.decode(key, row.valueBytes()).whole()));
+            }
+            token = changes.next();
+            return changes;
+        }
+
+        void drain() {
+            for (int answers = 0; step().more(); answers++) {
+                assertThat(answers).isLessThan(1_000);
+            }
+        }
+
+        Copy catchUp() {
+            told.clear();
+            quiet.runFor(2_000);
+            drain();
+            assertThat(rows.values()).containsExactlyInAnyOrderElementsOf(served(quiet).entrySet());
+            return this;
+        }
+    }
+}
