@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.protocol.control.Partitions;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ChangedRow;
@@ -52,7 +53,7 @@ final class ChangeReads {
     private record Held(int key, Map<String, Object> fields) {}
 
     /** What a consumer saves after an answer. */
-    private record Saved(String token, Map<String, Held> rows, long version, long freshAsOfMs) {}
+    private record Saved(String token, Map<String, Held> rows, long version, long freshAsOfMs, int partitions) {}
 
     ChangeReads(World world, UserReads reads, Multiset<String> done) {
         this.world = world;
@@ -122,7 +123,7 @@ final class ChangeReads {
         private final int part;
         private final int parts;
         private final long longestPauseMs;
-        private Saved saved = new Saved(null, Map.of(), 0, NEVER);
+        private Saved saved = new Saved(null, Map.of(), 0, NEVER, 0);
         private Saved earlier = saved;
         private int lives;
         private String failure = "";
@@ -159,8 +160,9 @@ final class ChangeReads {
                                 .contains(cause.code()),
                         () -> name() + " got " + cause);
             });
-            var _ = answer.whenComplete(
-                    (_, _) -> world.scheduler.after(world.random.nextLong(1, longestPauseMs), this::poll));
+            // With its longest pauses, the next checkpoint's trim would overtake each snapshot.
+            long pauseMs = world.random.nextLong(1, reads.isStopped() ? 100 : longestPauseMs);
+            var _ = answer.whenComplete((_, _) -> world.scheduler.after(pauseMs, this::poll));
         }
 
         private void apply(Changes changes) {
@@ -198,7 +200,11 @@ final class ChangeReads {
             if (saved.token != null && (changes.reset() || changes.version() > saved.version)) {
                 done.add(changes.reset() ? "reset" : "new version without a reset");
             }
-            saved = new Saved(changes.next(), rows, changes.version(), freshAsOfMs);
+            int partitions = Partitions.count(reads.dataset());
+            if (partitions > saved.partitions && !changes.reset()) {
+                done.add("growth without a reset");
+            }
+            saved = new Saved(changes.next(), rows, changes.version(), freshAsOfMs, partitions);
             earlier = world.oneIn(8) ? saved : earlier;
         }
 

@@ -3,6 +3,8 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.history.Change;
 import java.util.function.BooleanSupplier;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ChangedRow;
@@ -69,7 +71,7 @@ class ChangesTest {
         for (Consumer<Quiet> event : events) {
             // In the checkpoint, and in the base.
             for (int answers : List.of(4, 25)) {
-                Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000).setPurgeMs(120_000), quiet -> {
+                Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000).setPurgeMs(120_000).setRetireMs(10_000), quiet -> {
                     load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
                     LongStream.range(KEYS - 10, KEYS + 30).forEach(key -> quiet.put(key, 2));
                     quiet.runFor(50_000);
@@ -113,7 +115,7 @@ class ChangesTest {
             LongStream.range(0, 10).forEach(key -> quiet.put(key, 1));
             Copy steady = new Copy(quiet).catchUp();
             Copy away = new Copy(quiet).catchUp();
-            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(Rows.write(3, PlainReplay.Change.DELETE, 2))));
+            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(Rows.write(3, Change.DELETE, 2))));
             for (int turn = 0; turn < 40; turn++) {
                 steady.catchUp();
             }
