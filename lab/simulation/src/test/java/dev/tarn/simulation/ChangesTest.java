@@ -77,8 +77,10 @@ class ChangesTest {
                     quiet.runFor(50_000);
                     Copy copy = new Copy(quiet);
                     LongStream.range(0, answers).forEach(_ -> assertThat(copy.step().more()).isTrue());
+                    boolean grows = event.equals(events.getFirst());
                     event.accept(quiet);
-                    copy.catchUp();
+                    // The other two take so long that a trim may overtake the consumer.
+                    assertThat(copy.catchUp().resets).isBetween(1, grows ? 1 : 2);
                 });
             }
         }

@@ -41,6 +41,7 @@ final class LifecycleUser {
     private final List<JudgedDataset> datasets;
     private final UserRollouts rollouts;
     private final boolean expires;
+    private final boolean eventful;
     private final List<Integer> habits;
     /** When the first value was written that has yet to expire. */
     private long writingSinceMs;
@@ -51,8 +52,16 @@ final class LifecycleUser {
         this(simulation, done, 4);
     }
 
-    /** @param chances its values expire in one of so many schedules */
     LifecycleUser(Simulation simulation, Multiset<String> done, int chances) {
+        this(simulation, done, chances, false);
+    }
+
+    /**
+     * @param chances its values expire in one of so many schedules
+     * @param eventful whether it also erases keys, and begins growths that end within the schedule
+     */
+    LifecycleUser(Simulation simulation, Multiset<String> done, int chances, boolean eventful) {
+        this.eventful = eventful;
         this.simulation = simulation;
         this.done = done;
         world = simulation.world;
@@ -64,7 +73,7 @@ final class LifecycleUser {
                 .spec()
                 .setPartitions(1)
                 .setKeep(world.pick(List.of(2, 2, 3)))
-                .setRetireMs(world.oneIn(4) ? world.random.nextLong(5_000, 20_000) : 0)
+                .setRetireMs(eventful || world.oneIn(4) ? world.random.nextLong(5_000, 20_000) : 0)
                 .setTtlMs(expires ? TTL_MS : 0);
         datasets = Stream.of("left", "right")
                 .map(name -> spec.setName(name)
@@ -117,6 +126,11 @@ final class LifecycleUser {
         // One dataset gets most steps, so that its history grows long.
         JudgedDataset dataset = datasets.get(world.oneIn(4) ? 1 : 0);
         writeSome(dataset);
+        if (eventful && rollouts.calm && world.oneIn(5)) {
+            grow(dataset);
+        } else if (eventful && streams && world.oneIn(15)) {
+            dataset.writes.erase();
+        }
         List<Runnable> choices = new ArrayList<>(rollouts.choices(dataset));
         choices.add(() -> world.scheduler.runFor(world.random.nextLong(7_000)));
         if (rollouts.calm) {
