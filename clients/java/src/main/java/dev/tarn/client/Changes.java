@@ -21,13 +21,13 @@ public final class Changes {
     private final long sizeBytes;
 
     @Internal
-    public Changes(Dataset dataset, boolean reset, List<ChangePage.Row> sent, String next, boolean more, long lagMs) {
+    public Changes(Dataset dataset, boolean reset, List<ChangePage.Row> sent, long sizeBytes, String next, boolean more, long lagMs) {
         this.dataset = dataset;
         this.reset = reset;
         this.next = next;
         this.more = more;
         this.lagMs = lagMs;
-        sizeBytes = sent.stream().mapToLong(ChangePage.Row::getSerializedSize).sum();
+        this.sizeBytes = sizeBytes;
         // The ids take a digest each, which is for the caller's thread.
         rows = Suppliers.memoize(() -> sent.stream().map(row -> new ChangedRow(dataset, row)).toList());
     }

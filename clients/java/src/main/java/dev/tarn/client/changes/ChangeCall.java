@@ -201,11 +201,11 @@ public final class ChangeCall {
                 news = page;
             } else if (!page.hasCursor()) {
                 lost = true;
-            } else if (bytes > 0 && bytes + page.getSerializedSize() > Limits.REQUEST_BYTES) {
+            } else if (bytes > 0 && bytes + page.getRowBytes() > Limits.REQUEST_BYTES) {
                 due.addFirst(index);
             } else {
                 rows.addAll(page.getRowsList());
-                bytes += page.getRowsCount() > 0 ? page.getSerializedSize() : 0;
+                bytes += page.getRowBytes();
                 next.setCursors(index, page.getCursor());
                 more |= !page.getCursor().getCaughtUp();
             }
@@ -255,7 +255,7 @@ public final class ChangeCall {
             long lagMs = more || freshAsOfMs == Freshness.NEVER
                     ? GetReply.UNKNOWN_LAG_MS
                     : Math.min(Math.max(0, loop.nowMs() - freshAsOfMs + 1), GetReply.UNKNOWN_LAG_MS);
-            result.complete(new Changes(dataset, reset, rows, ChangeTokens.text(next), more, lagMs));
+            result.complete(new Changes(dataset, reset, rows, bytes, ChangeTokens.text(next), more, lagMs));
         }
     }
 

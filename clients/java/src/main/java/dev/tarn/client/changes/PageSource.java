@@ -63,6 +63,7 @@ public final class PageSource {
     private boolean seemsUp(ClusterState state, Server server) {
         return server.getUp()
                 && States.alive(state, server.getRegion())
+                && !state.getRegionsOrThrow(server.getRegion()).getDrained()
                 && loop.nowMs() - silentAtMs.getOrDefault(server.getName(), Freshness.NEVER) > SHUNNED_MS;
     }
 

@@ -4,6 +4,11 @@ import static dev.tarn.e2e.support.GatewayFixture.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import java.util.HashSet;
+import java.util.Set;
+import dev.tarn.client.Changes;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.TarnClient;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The simulation's RankingSchedulesTest and ChangesTest have the rules. This has each interface, on a push of many pages. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ChangesIT {
     private static final String NAME = "followed";
     private static final int ROWS = 30_000;
@@ -102,6 +108,23 @@ class ChangesIT {
             assertThat(next.get("reset").asBoolean()).isTrue();
             assertThat(next.get("rows")).isEmpty();
         });
+    }
+
+    @Test
+    void aPageOfValuesThatPackWellIsBoundedByTheirFullSize() {
+        tarn.createBytes("followed-zeros");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            for (int key = 0; key < 12; key++) {
+                client.raw("followed-zeros").put(new byte[] {(byte) key}, new byte[1 << 20]);
+            }
+            Set<String> ids = new HashSet<>();
+            for (ChangeOptions options = ChangeOptions.SNAPSHOT; ids.size() < 12; ) {
+                Changes changes = client.changes("followed-zeros", options.withWait(Duration.ofSeconds(30)));
+                assertThat(changes.rows()).hasSizeLessThanOrEqualTo(2).allMatch(row -> row.valueBytes().length == 1 << 20);
+                changes.rows().forEach(row -> ids.add(row.id()));
+                options = ChangeOptions.after(changes.next());
+            }
+        }
     }
 
     private void awaitCopy(int size, String key, long n) {

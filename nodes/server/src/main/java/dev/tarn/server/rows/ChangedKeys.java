@@ -122,6 +122,9 @@ public final class ChangedKeys {
             if (cursor.getPosition() < layers.stream().state().trim()) {
                 return false;
             }
+            if (chunk.end().completeAt() > state.position()) {
+                throw new TarnException(ErrorCode.UNAVAILABLE, "The stream was compacted while it was read");
+            }
             long end = Math.min(chunk.to(), state.position());
             long last = cursor.getPosition();
             for (StreamEntry entry : chunk.entries(CHANGES)) {
@@ -141,8 +144,9 @@ public final class ChangedKeys {
 
     private boolean propose(StreamEntry entry, long erasuresFrom, Proposals out) {
         if (entry.kind() != Kind.ERASURE) {
-            // A later put or delete will propose it.
-            if (layers.stream().offsetOf(entry.key()) <= entry.offset()) {
+            // Else a later put or delete proposes it, before the consumer is said to have caught up.
+            long last = layers.stream().offsetOf(entry.key());
+            if (last <= entry.offset() || last >= state.position()) {
                 out.addKey(entry.key());
             }
             return true;

@@ -2,6 +2,8 @@ package dev.tarn.server.scan;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.Limits;
 import java.util.function.Supplier;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangePage;
@@ -79,7 +81,7 @@ final class ChangedRows extends Proposals {
                     page.setCursor(cursor.toBuilder().setFloor(reached > cursor.getPosition() ? reached : 0));
                 },
                 page::clearRows);
-        return new Filled(page.build(), Math.max(bytes, bytesRead()));
+        return new Filled(page.setRowBytes(bytes).build(), Math.max(bytes, bytesRead()));
     }
 
     @Override
@@ -101,8 +103,14 @@ final class ChangedRows extends Proposals {
         try {
             RowReader.Resolved found = LargeMerges.inTurn(LargeMerges.MOST_BYTES, turn -> reader.read(key, turn));
             floor = Math.max(floor, found.position());
-            if (found.stored() != null) {
-                row.setValue(unsafeWrap(found.stored()));
+            byte[] stored = found.stored();
+            if (stored != null) {
+                // The page may be nearly full already, and must fit a reply.
+                Limits.check("A row's size in bytes", stored.length, Limits.REQUEST_BYTES - 2L * pageBytes);
+                row.setValue(unsafeWrap(stored));
+                bytes += PackedValues.isPacked(stored, 0, stored.length)
+                        ? PackedValues.unpackedBytes(stored) - stored.length
+                        : 0;
             } else if (reader.isErased(key)) {
                 row.setErased(ErasedKeys.print(placement, key));
             }
