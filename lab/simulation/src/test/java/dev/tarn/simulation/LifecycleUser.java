@@ -4,6 +4,7 @@ import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import com.google.common.collect.Multiset;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
@@ -58,7 +59,7 @@ final class LifecycleUser {
 
     /**
      * @param chances its values expire in one of so many schedules
-     * @param eventful whether it also erases keys, and begins growths that end within the schedule
+     * @param eventful whether it also erases keys, often loses writes, and begins growths that end within the schedule
      */
     LifecycleUser(Simulation simulation, Multiset<String> done, int chances, boolean eventful) {
         this.eventful = eventful;
@@ -141,6 +142,9 @@ final class LifecycleUser {
                     () -> lose(dataset),
                     () -> world.pick(List.<Consumer<JudgedDataset>>of(this::grow, this::rename, this::verify))
                             .accept(dataset)));
+        }
+        if (rollouts.calm && eventful) {
+            choices.addAll(Collections.nCopies(3, () -> lose(dataset)));
         }
         if (rollouts.calm && dataset.guards.isPresent() && world.oneIn(4)) {
             // Most of what the guards are about follows a restore.
