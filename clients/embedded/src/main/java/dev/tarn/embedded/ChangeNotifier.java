@@ -1,42 +1,31 @@
 package dev.tarn.embedded;
 
-import java.util.stream.Stream;
-import dev.tarn.server.rows.Proposals;
-import dev.tarn.server.rows.ChangedKeys;
-import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.RowChanges;
-import dev.tarn.proto.Version;
-import dev.tarn.proto.KeyPrint;
-import dev.tarn.proto.HeldRows;
-import dev.tarn.proto.ChangeCursor;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.HeldRows;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.server.rows.Layers;
+import dev.tarn.protocol.control.RowChanges;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.rows.ChangedKeys;
+import dev.tarn.server.rows.Proposals;
 import dev.tarn.server.rows.RowReader;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.erasure.StreamErasures;
 import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
-import dev.tarn.store.stream.StreamChunk;
-import dev.tarn.store.stream.StreamEntry;
-import dev.tarn.store.stream.StreamEntry.Kind;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,7 +157,10 @@ final class ChangeNotifier implements Runnable {
         }
         if (!more && !patches.isEmpty()) {
             patches = List.of();
-            Arrays.setAll(cursors, partition -> cursors[partition].toBuilder().clearLayersDone().build());
+            Arrays.setAll(
+                    cursors,
+                    partition ->
+                            cursors[partition].toBuilder().clearLayersDone().build());
         }
         return more;
     }
@@ -184,8 +176,7 @@ final class ChangeNotifier implements Runnable {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The reader's version is no longer kept");
         }
         Dataset dataset = serving.view().dataset();
-        Optional<List<Long>> changed =
-                told.rows().flatMap(before -> RowChanges.between(dataset, before, rows.get()));
+        Optional<List<Long>> changed = told.rows().flatMap(before -> RowChanges.between(dataset, before, rows.get()));
         if (changed.isEmpty()) {
             return false;
         }
@@ -229,7 +220,8 @@ final class ChangeNotifier implements Runnable {
         ChangeCursor from = cursors[partition];
         if (from.getCaughtUp()
                 && from.getLayersDone() == patches.size()
-                && from.getPosition() == serving.held(partition).layers().stream().state().position()) {
+                && from.getPosition()
+                        == serving.held(partition).layers().stream().state().position()) {
             return true;
         }
         ChangedKeys changed = serving.changedKeys(partition);

@@ -2,24 +2,24 @@ package dev.tarn.embedded;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
-import dev.tarn.server.rows.ChangedKeys;
-import dev.tarn.protocol.control.RowChanges;
-import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.HeldRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.RowChanges;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.server.rows.ChangedKeys;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.base.DamagedBaseException;
 import dev.tarn.store.lookup.Lookup;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -161,7 +161,8 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
     /** Empty once the version is no longer kept. */
     Optional<HeldRows> rows() {
         return States.version(view.dataset(), version)
-                .map(kept -> RowChanges.rows(view.dataset(), kept, view.codec().schemas().currentId()));
+                .map(kept -> RowChanges.rows(
+                        view.dataset(), kept, view.codec().schemas().currentId()));
     }
 
     /** Throws as {@link #held} does. */

@@ -25,7 +25,8 @@ public record ChangeOptions(@Nullable String from, int part, int parts, Duration
             throw noSuchPart(part, parts);
         }
         Limits.check("The wait for a change, in ms,", waiting.toMillis(), Limits.CHANGE_WAIT_MS);
-        Limits.check("The timeout in ms", timeout.toMillis(), Duration.ofHours(1).toMillis());
+        Limits.check(
+                "The timeout in ms", timeout.toMillis(), Duration.ofHours(1).toMillis());
     }
 
     /** Goes on from an answer's {@link Changes#next}, or begins with a snapshot if that is null. */

@@ -21,7 +21,14 @@ public final class Changes {
     private final long sizeBytes;
 
     @Internal
-    public Changes(Dataset dataset, boolean reset, List<ChangePage.Row> sent, long sizeBytes, String next, boolean more, long lagMs) {
+    public Changes(
+            Dataset dataset,
+            boolean reset,
+            List<ChangePage.Row> sent,
+            long sizeBytes,
+            String next,
+            boolean more,
+            long lagMs) {
         this.dataset = dataset;
         this.reset = reset;
         this.next = next;
@@ -29,7 +36,8 @@ public final class Changes {
         this.lagMs = lagMs;
         this.sizeBytes = sizeBytes;
         // The ids take a digest each, which is for the caller's thread.
-        rows = Suppliers.memoize(() -> sent.stream().map(row -> new ChangedRow(dataset, row)).toList());
+        rows = Suppliers.memoize(
+                () -> sent.stream().map(row -> new ChangedRow(dataset, row)).toList());
     }
 
     /** Any row may have changed, so a snapshot begins with this answer. */

@@ -1,7 +1,7 @@
 package dev.tarn.client;
 
-import dev.tarn.client.changes.PageSource;
 import dev.tarn.client.changes.ChangeCall;
+import dev.tarn.client.changes.PageSource;
 import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.read.Codings;

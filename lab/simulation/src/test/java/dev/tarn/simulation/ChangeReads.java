@@ -2,7 +2,6 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.protocol.control.Partitions;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ChangedRow;
@@ -16,6 +15,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,9 +3,6 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.verify.history.Keys;
-import dev.tarn.verify.history.Change;
-import java.util.function.BooleanSupplier;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ChangedRow;
 import dev.tarn.client.Changes;
@@ -17,12 +14,15 @@ import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Change;
+import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,8 @@ class ChangesTest {
             load(quiet, PushOptions.DEFAULT.asPatch(), 3, 5, 2);
             assertThat(copy.catchUp().told).containsExactlyInAnyOrder(3L, 4L);
             assertThat(application.behind()).isEmpty();
-            quiet.await(quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).rollBack(null, false));
+            quiet.await(
+                    quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).rollBack(null, false));
             assertThat(copy.catchUp().told).containsExactlyInAnyOrder(3L, 4L);
 
             assertThat(copy.resets).isOne();
@@ -62,26 +63,35 @@ class ChangesTest {
                 },
                 quiet -> {
                     long before = States.currentVersion(quiet.dataset()).getPushId();
-                    awaitUntil(quiet, () -> States.currentVersion(quiet.dataset()).getPushId() != before);
+                    awaitUntil(
+                            quiet, () -> States.currentVersion(quiet.dataset()).getPushId() != before);
                 },
                 quiet -> {
                     ErasuresTest.erase(quiet, 1);
-                    awaitUntil(quiet, () -> quiet.dataset().getPushesList().stream().anyMatch(push -> push.getStoredAs() != 0));
+                    awaitUntil(
+                            quiet,
+                            () -> quiet.dataset().getPushesList().stream().anyMatch(push -> push.getStoredAs() != 0));
                 });
         for (Consumer<Quiet> event : events) {
             // In the checkpoint, and in the base.
             for (int answers : List.of(4, 25)) {
-                Quiet.play(DatasetSpec.newBuilder().setCheckpointMs(20_000).setPurgeMs(120_000).setRetireMs(10_000), quiet -> {
-                    load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
-                    LongStream.range(KEYS - 10, KEYS + 30).forEach(key -> quiet.put(key, 2));
-                    quiet.runFor(50_000);
-                    Copy copy = new Copy(quiet);
-                    LongStream.range(0, answers).forEach(_ -> assertThat(copy.step().more()).isTrue());
-                    boolean grows = event.equals(events.getFirst());
-                    event.accept(quiet);
-                    // The other two take so long that a trim may overtake the consumer.
-                    assertThat(copy.catchUp().resets).isBetween(1, grows ? 1 : 2);
-                });
+                Quiet.play(
+                        DatasetSpec.newBuilder()
+                                .setCheckpointMs(20_000)
+                                .setPurgeMs(120_000)
+                                .setRetireMs(10_000),
+                        quiet -> {
+                            load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+                            LongStream.range(KEYS - 10, KEYS + 30).forEach(key -> quiet.put(key, 2));
+                            quiet.runFor(50_000);
+                            Copy copy = new Copy(quiet);
+                            LongStream.range(0, answers)
+                                    .forEach(_ -> assertThat(copy.step().more()).isTrue());
+                            boolean grows = event.equals(events.getFirst());
+                            event.accept(quiet);
+                            // The other two take so long that a trim may overtake the consumer.
+                            assertThat(copy.catchUp().resets).isBetween(1, grows ? 1 : 2);
+                        });
             }
         }
     }
@@ -129,10 +139,16 @@ class ChangesTest {
     @Test
     void aTokenMustFitItsCall() {
         Quiet.play(quiet -> {
-            String token = quiet.await(quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.SNAPSHOT.withPart(1, 3))).next();
+            String token = quiet.await(
+                            quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.SNAPSHOT.withPart(1, 3)))
+                    .next();
             Map.of(
                             "is for part 1 of 3",
-                            quiet.client.tarn().changesAsync(Rows.DATASET, ChangeOptions.after(token).withPart(2, 3)),
+                            quiet.client
+                                    .tarn()
+                                    .changesAsync(
+                                            Rows.DATASET,
+                                            ChangeOptions.after(token).withPart(2, 3)),
                             "from another dataset",
                             quiet.client.tarn().changesAsync("other", ChangeOptions.after(token)),
                             "malformed",
@@ -159,7 +175,8 @@ class ChangesTest {
 
     private static Map<Long, Long> served(Quiet quiet) {
         List<byte[]> keys = LongStream.range(0, 2 * KEYS).mapToObj(Keys::bytes).toList();
-        List<byte[]> values = quiet.await(quiet.client.tarn().raw(Rows.DATASET).getAllAsync(keys, ReadOptions.DEFAULT)).values();
+        List<byte[]> values = quiet.await(quiet.client.tarn().raw(Rows.DATASET).getAllAsync(keys, ReadOptions.DEFAULT))
+                .values();
         Map<Long, Long> rows = new TreeMap<>();
         for (int key = 0; key < keys.size(); key++) {
             if (values.get(key) != null) {
@@ -192,7 +209,12 @@ class ChangesTest {
             for (ChangedRow row : changes.rows()) {
                 long key = row.key() == null ? -1 : row.key().asLong();
                 told.add(key);
-                rows.compute(row.id(), (_, _) -> row.isGone() ? null : Map.entry(key, Rows.decode(key, row.valueBytes()).whole()));
+                rows.compute(
+                        row.id(),
+                        (_, _) -> row.isGone()
+                                ? null
+                                : Map.entry(
+                                        key, Rows.decode(key, row.valueBytes()).whole()));
             }
             token = changes.next();
             return changes;
@@ -208,7 +230,8 @@ class ChangesTest {
             told.clear();
             quiet.runFor(2_000);
             drain();
-            assertThat(rows.values()).containsExactlyInAnyOrderElementsOf(served(quiet).entrySet());
+            assertThat(rows.values())
+                    .containsExactlyInAnyOrderElementsOf(served(quiet).entrySet());
             return this;
         }
     }

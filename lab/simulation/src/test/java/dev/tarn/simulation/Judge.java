@@ -1,9 +1,9 @@
 package dev.tarn.simulation;
 
-import java.util.Collections;
 import com.google.common.primitives.Ints;
 import dev.tarn.simulation.Oracle.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +155,9 @@ final class Judge {
         List<Version> after = numbers.floorEntry(reset.to()).getValue();
         if (before.size() == 1
                 && after.size() == 1
-                && Collections.indexOfSubList(after.getFirst().pushes(), before.getFirst().pushes()) == 0) {
+                && Collections.indexOfSubList(
+                                after.getFirst().pushes(), before.getFirst().pushes())
+                        == 0) {
             throw new AssertionError(reset + " was needless, from " + before + " to " + after);
         }
     }

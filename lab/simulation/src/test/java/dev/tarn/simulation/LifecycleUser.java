@@ -4,7 +4,6 @@ import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import com.google.common.collect.Multiset;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
@@ -14,6 +13,7 @@ import dev.tarn.protocol.control.Partitions;
 import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -39,7 +39,8 @@ class RankingSchedulesTest {
                             "version below the session's floor")
                     .contains("whole list", "list that was cut short", "replica's list", "embedded answer")
                     .contains("whole copy", "changes with more", "consumer that resumes", "reset")
-                    .contains("new version without a reset", "erased row that a consumer had", "growth without a reset");
+                    .contains(
+                            "new version without a reset", "erased row that a consumer had", "growth without a reset");
         }
     }
 

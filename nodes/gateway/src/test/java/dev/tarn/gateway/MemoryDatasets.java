@@ -2,9 +2,9 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tarn.client.Changes;
-import dev.tarn.client.ChangeOptions;
 import com.google.protobuf.ByteString;
+import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.OutdatedRevisionException;

@@ -2,7 +2,6 @@ package dev.tarn.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tarn.cli.read.ChangesCommand;
 import com.google.common.io.Resources;
 import dev.tarn.cli.cluster.ClusterCommand;
 import dev.tarn.cli.cluster.LocalCommand;
@@ -23,6 +22,7 @@ import dev.tarn.cli.node.NodeCommand;
 import dev.tarn.cli.push.CutCommand;
 import dev.tarn.cli.push.PushCommand;
 import dev.tarn.cli.push.RunningPushCommand;
+import dev.tarn.cli.read.ChangesCommand;
 import dev.tarn.cli.read.ExplainCommand;
 import dev.tarn.cli.read.GetCommand;
 import dev.tarn.cli.read.ListCommand;

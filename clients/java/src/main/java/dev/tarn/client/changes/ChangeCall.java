@@ -1,6 +1,5 @@
 package dev.tarn.client.changes;
 
-import java.util.Deque;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Changes;
 import dev.tarn.client.control.ControlView;
@@ -18,6 +17,7 @@ import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -230,7 +230,10 @@ public final class ChangeCall {
             Predicate<Dataset> isBehind = ours -> ours.getId() == dataset.getId()
                     && (States.currentVersion(ours).getNumber() < newer.getCurrentVersion()
                             || ours.getSchemasCount() < newer.getSchemas());
-            var unused = control.fetch(later -> States.dataset(later, name).filter(isBehind).isEmpty(), FETCH_MS)
+            var unused = control.fetch(
+                            later ->
+                                    States.dataset(later, name).filter(isBehind).isEmpty(),
+                            FETCH_MS)
                     .whenCompleteAsync(
                             (later, thrown) -> guard(() -> retry(new TarnException(
                                     ErrorCode.UNAVAILABLE, "The control state of " + name + " is behind a server's"))),

@@ -2,13 +2,13 @@ package dev.tarn.client.changes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tarn.proto.ChangeTokenOrBuilder;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangeToken;
+import dev.tarn.proto.ChangeTokenOrBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.Version;
@@ -117,7 +117,8 @@ final class ChangeTokens {
         }
         // No row goes back, as in a session.
         inherited(before, dataset)
-                .forEach(cursor -> token.addCursorsBuilder().setFloor(Math.max(cursor.getFloor(), cursor.getPosition())));
+                .forEach(cursor ->
+                        token.addCursorsBuilder().setFloor(Math.max(cursor.getFloor(), cursor.getPosition())));
         return token;
     }
 
@@ -137,7 +138,8 @@ final class ChangeTokens {
             RowChanges.holder(dataset, States.currentVersion(dataset), layer).ifPresent(token::addLayers);
         }
         for (ChangeCursor.Builder cursor : inherited(before, dataset)) {
-            token.addCursors(cursor.setCaughtUp(cursor.getCaughtUp() && changed.get().isEmpty()));
+            token.addCursors(
+                    cursor.setCaughtUp(cursor.getCaughtUp() && changed.get().isEmpty()));
         }
         return Optional.of(token)
                 .filter(whole -> whole.getLayersCount() == layers.size() && layers.size() <= 2 * Limits.PATCHES);
@@ -153,7 +155,8 @@ final class ChangeTokens {
             throw malformed();
         }
         int doubled = dataset.getSpec().getDoublings() - before.getDoublings();
-        List<ChangeCursor.Builder> cursors = Arrays.stream(ranges(before, dataset, dataset.getSpec().getDoublings()))
+        List<ChangeCursor.Builder> cursors = Arrays.stream(
+                        ranges(before, dataset, dataset.getSpec().getDoublings()))
                 .mapToObj(range -> before.getCursors((range >> doubled) - ranges[0]).toBuilder())
                 .toList();
         if (doubled > 0) {

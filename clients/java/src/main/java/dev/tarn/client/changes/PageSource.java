@@ -95,7 +95,9 @@ public final class PageSource {
                             // A load that the region can't carry must not spill into the others.
                             if (cause.code() == ErrorCode.OVERLOADED) {
                                 tries.removeIf(other -> other.maxLagMs() < next.maxLagMs()
-                                        || !other.server().getRegion().equals(next.server().getRegion()));
+                                        || !other.server()
+                                                .getRegion()
+                                                .equals(next.server().getRegion()));
                             }
                             boolean saysLess = last.code() == ErrorCode.OVERLOADED && !isDenial(cause);
                             return ask(tries, call, deadlineMs, saysLess ? last : cause);

@@ -23,10 +23,8 @@ public final class RowChanges {
 
     /** @param schemaId that under which rows are shown */
     public static HeldRows rows(Dataset dataset, Version version, int schemaId) {
-        Hasher reading = Hashing.farmHashFingerprint64()
-                .newHasher()
-                .putInt(schemaId)
-                .putInt(dataset.getLossesAccepted());
+        Hasher reading =
+                Hashing.farmHashFingerprint64().newHasher().putInt(schemaId).putInt(dataset.getLossesAccepted());
         // A checkpoint may hold lost writes, which an earlier version of the same push lacks.
         States.push(dataset, version.getPushId()).stream()
                 .flatMap(top -> top.getKeptLossesList().stream())
@@ -49,8 +47,8 @@ public final class RowChanges {
     /** The patches that only one of the two has. Empty if any row may differ. */
     public static Optional<List<Long>> between(Dataset dataset, HeldRows before, HeldRows now) {
         // A repeat has a later cut, and so hides streamed writes.
-        boolean samePush =
-                before.getPush() == now.getPush() || (before.getFirstPush() == now.getFirstPush() && !dataset.getStreamed());
+        boolean samePush = before.getPush() == now.getPush()
+                || (before.getFirstPush() == now.getFirstPush() && !dataset.getStreamed());
         if (!samePush || before.getReading() != now.getReading()) {
             return Optional.empty();
         }
@@ -82,9 +80,12 @@ public final class RowChanges {
                 .findFirst();
         boolean isKept = States.withFormer(dataset).stream()
                 .anyMatch(kept -> kept.getPatchesList().contains(layer));
-        // An erased prefix's keys are sought only in the version's own layers, and a rewrite has dropped them from this one.
+        // An erased prefix's keys are sought only in the version's own layers, and a rewrite has dropped them from this
+        // one.
         boolean mayLackErased = dataset.getSpec().getPlacingColumns() > 0
-                && States.push(dataset, layer).filter(patch -> patch.getStoredAs() != 0).isPresent();
+                && States.push(dataset, layer)
+                        .filter(patch -> patch.getStoredAs() != 0)
+                        .isPresent();
         return merge.or(() -> Optional.of(layer).filter(own -> isKept && !mayLackErased));
     }
 

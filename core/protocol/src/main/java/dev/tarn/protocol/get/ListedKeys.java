@@ -1,13 +1,13 @@
 package dev.tarn.protocol.get;
 
-import org.jspecify.annotations.Nullable;
-import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.LittleEndian;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the distinct keys that begin with one prefix, for one thread, which reuses it. Directories and replies hold each key in

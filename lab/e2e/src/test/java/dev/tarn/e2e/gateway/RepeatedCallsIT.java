@@ -28,7 +28,17 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every HTTP call that changes something, in the form that the manual gives for a request that may be retried. */
 class RepeatedCallsIT {
     private static final Set<String> CHANGE_NOTHING = Set.of(
-            "status", "describe", "get", "list", "changes", "getSeveral", "score", "cut", "datasets", "versions", "erasure");
+            "status",
+            "describe",
+            "get",
+            "list",
+            "changes",
+            "getSeveral",
+            "score",
+            "cut",
+            "datasets",
+            "versions",
+            "erasure");
 
     /** @param newer what an operator does afterward, which a late copy must not undo */
     private record Change(String method, String path, String body, Runnable newer) {}

@@ -24,7 +24,8 @@ class SearchIndexIT {
                 cluster.gateway("west").toString(),
                 Installation.home() + "/tarn",
                 cluster.gateway("east").toString());
-        command.environment().put("PYTHONPATH", REPOSITORY.resolve("clients/python/src").toString());
+        command.environment()
+                .put("PYTHONPATH", REPOSITORY.resolve("clients/python/src").toString());
         command.environment().put("TARN_CLUSTER", cluster.file().toString());
         Process example = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
         try (BufferedReader output = example.inputReader(UTF_8)) {

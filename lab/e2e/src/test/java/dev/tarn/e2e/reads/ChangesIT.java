@@ -4,26 +4,26 @@ import static dev.tarn.e2e.support.GatewayFixture.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.util.HashSet;
-import java.util.Set;
-import dev.tarn.client.Changes;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.GatewayFixture;
-import dev.tarn.testing.TestCluster;
 import dev.tarn.records.Json;
+import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The simulation's RankingSchedulesTest and ChangesTest have the rules. This has each interface, on a push of many pages. */
@@ -61,13 +61,21 @@ class ChangesIT {
         awaitCopy(ROWS, "[17,2]", 1702);
         int snapshots = resets;
 
-        tarn.write(NAME, "{'key':[17,1],'delete':true}", "{'key':[17,2],'add':{'n':50}}", "{'key':[18,500],'value':{'n':1}}");
+        tarn.write(
+                NAME,
+                "{'key':[17,1],'delete':true}",
+                "{'key':[17,2],'add':{'n':50}}",
+                "{'key':[18,500],'value':{'n':1}}");
         tarn.post("east", NAME + "/erase", "{'prefixes':[[18]]}").ok();
         tarn.post("east", NAME + "/erase", "{'keys':[[19,0]]}").ok();
         awaitCopy(ROWS - 102, "[17,2]", 1752);
         assertThat(resets).isEqualTo(snapshots);
 
-        List<JsonNode> answers = cluster.run("changes", NAME, "--part", "0/1", "--all").stdout().lines().map(Json::parse).toList();
+        List<JsonNode> answers = cluster.run("changes", NAME, "--part", "0/1", "--all")
+                .stdout()
+                .lines()
+                .map(Json::parse)
+                .toList();
         assertThat(answers).hasSizeGreaterThan(1);
         assertThat(answers.stream()
                         .flatMap(answer -> answer.get("rows").valueStream())
@@ -78,10 +86,12 @@ class ChangesIT {
                 .allMatch(row -> row.equals(copy.get(row.get("id").asText())));
 
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
-            ChangeOptions rest = ChangeOptions.after(answers.getLast().get("next").asText());
+            ChangeOptions rest =
+                    ChangeOptions.after(answers.getLast().get("next").asText());
             var waiting = client.changesAsync(NAME, rest.withWait(Duration.ofSeconds(30)));
             tarn.write(NAME, "{'key':[3,4],'set':{'n':-1}}");
-            assertThat(waiting.join().rows()).anySatisfy(row -> assertThat(row.record().get("n")).isEqualTo(-1L));
+            assertThat(waiting.join().rows())
+                    .anySatisfy(row -> assertThat(row.record().get("n")).isEqualTo(-1L));
         }
 
         post("{'part':[3,3]}").assertRefused(400, "There is no part 3 of 3");
@@ -96,7 +106,9 @@ class ChangesIT {
         tarn.createBytes("followed-bytes");
         tarn.write("followed-bytes", "{'key':{'base64':'/w=='},'value':'AQ=='}");
         JsonNode first = await().atMost(Duration.ofMinutes(1))
-                .until(() -> tarn.post("east", "followed-bytes/changes", "{}").ok(), answer -> !answer.get("rows").isEmpty());
+                .until(
+                        () -> tarn.post("east", "followed-bytes/changes", "{}").ok(),
+                        answer -> !answer.get("rows").isEmpty());
         assertThat(first.at("/rows/0/key")).isEqualTo(json("{'base64':'/w=='}"));
         assertThat(first.at("/rows/0/value")).isEqualTo(json("'AQ=='"));
 
@@ -120,7 +132,9 @@ class ChangesIT {
             Set<String> ids = new HashSet<>();
             for (ChangeOptions options = ChangeOptions.SNAPSHOT; ids.size() < 12; ) {
                 Changes changes = client.changes("followed-zeros", options.withWait(Duration.ofSeconds(30)));
-                assertThat(changes.rows()).hasSizeLessThanOrEqualTo(2).allMatch(row -> row.valueBytes().length == 1 << 20);
+                assertThat(changes.rows())
+                        .hasSizeLessThanOrEqualTo(2)
+                        .allMatch(row -> row.valueBytes().length == 1 << 20);
                 changes.rows().forEach(row -> ids.add(row.id()));
                 options = ChangeOptions.after(changes.next());
             }

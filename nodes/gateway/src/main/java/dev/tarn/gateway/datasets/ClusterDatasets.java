@@ -1,8 +1,8 @@
 package dev.tarn.gateway.datasets;
 
-import dev.tarn.client.Changes;
-import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Admin;
+import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;

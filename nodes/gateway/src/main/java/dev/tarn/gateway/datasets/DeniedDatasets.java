@@ -1,7 +1,7 @@
 package dev.tarn.gateway.datasets;
 
-import dev.tarn.client.Changes;
 import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;

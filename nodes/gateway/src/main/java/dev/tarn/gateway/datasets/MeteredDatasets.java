@@ -1,7 +1,7 @@
 package dev.tarn.gateway.datasets;
 
-import dev.tarn.client.Changes;
 import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -54,9 +54,9 @@ public record MeteredDatasets(Datasets datasets, LongConsumer fetched) implement
     @Override
     public CompletableFuture<Changes> changes(String dataset, ChangeOptions options) {
         return datasets.changes(dataset, options).thenApply(changes -> {
-fetched.accept(changes.sizeBytes());
-return changes;
-});
+            fetched.accept(changes.sizeBytes());
+            return changes;
+        });
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.tarn.gateway.datasets;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tarn.client.Changes;
 import dev.tarn.client.ChangeOptions;
+import dev.tarn.client.Changes;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;

@@ -1,9 +1,8 @@
 package dev.tarn.gateway.http;
 
-import dev.tarn.gateway.datasets.ChangesDocument;
-import dev.tarn.client.ChangeOptions;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Listing;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
@@ -14,6 +13,7 @@ import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Inputs;
 import dev.tarn.gateway.connection.ReplyRoom;
 import dev.tarn.gateway.connection.WriteEncodings;
+import dev.tarn.gateway.datasets.ChangesDocument;
 import dev.tarn.gateway.datasets.Datasets;
 import dev.tarn.gateway.datasets.GetDocument;
 import dev.tarn.protocol.Limits;
@@ -57,7 +57,8 @@ public record HttpCalls(Datasets datasets) {
             if (part.size() != 2 || !part.stream().allMatch(JsonNode::isInt)) {
                 throw Inputs.invalid("\"part\" must be two whole numbers, such as [3, 16] for the fourth of 16 parts");
             }
-            options = options.withPart(part.getFirst().intValue(), part.getLast().intValue());
+            options =
+                    options.withPart(part.getFirst().intValue(), part.getLast().intValue());
         }
         if (body.has("wait_ms")) {
             options = options.withWait(Duration.ofMillis(body.count("wait_ms")));

@@ -49,7 +49,8 @@ final class HttpRouter {
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
-    private static final Set<String> CHANGE_NOTHING = Set.of("get", "list", "changes", "get_several", "score", "describe", "cut");
+    private static final Set<String> CHANGE_NOTHING =
+            Set.of("get", "list", "changes", "get_several", "score", "describe", "cut");
 
     private record Content(String type, Encoder encoder) {
         static Content json(Json.Content content) {

@@ -1,7 +1,7 @@
 package dev.tarn.server.replica;
 
-import dev.tarn.server.rows.Layers;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.rows.Layers;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamState;
 import dev.tarn.store.stream.StreamStore;

@@ -1,7 +1,5 @@
 package dev.tarn.server.replication;
 
-import dev.tarn.server.scan.ChangePages;
-import dev.tarn.proto.ReadChanges;
 import dev.tarn.proto.AskMarks;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseReply;
@@ -14,6 +12,7 @@ import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.HandOver;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PollStreams;
+import dev.tarn.proto.ReadChanges;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.StreamReply;
@@ -31,6 +30,7 @@ import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.scan.ChangePages;
 import dev.tarn.server.scan.CheckpointWriter;
 import dev.tarn.server.scan.Digester;
 import dev.tarn.server.scan.RewriteWriter;

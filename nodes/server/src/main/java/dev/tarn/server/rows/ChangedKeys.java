@@ -78,7 +78,8 @@ public final class ChangedKeys {
         if (cursor.getLayersDone() < wanted.size() && wanted.get(cursor.getLayersDone()) == RowChanges.CHECKPOINT) {
             bindCheckpoint(cursor);
         }
-        if (!stepInStream(cursor, out) || (expires() && !new Expiries(layers, state, dataset, out).step(cursor.getExpiryBuilder()))) {
+        if (!stepInStream(cursor, out)
+                || (expires() && !new Expiries(layers, state, dataset, out).step(cursor.getExpiryBuilder()))) {
             return Optional.empty();
         }
         while (cursor.getLayersDone() < wanted.size() && out.hasRoom()) {

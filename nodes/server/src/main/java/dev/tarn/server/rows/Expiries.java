@@ -49,7 +49,8 @@ record Expiries(Layers layers, StreamState state, Dataset dataset, Proposals out
     private static boolean mayHaveStragglers(Checkpoint checkpoint, StreamState state, Dataset dataset) {
         return States.push(dataset, checkpoint.mark())
                 .filter(push -> PushKind.of(push) == PushKind.CHECKPOINT
-                        && push.getAsOfMs() + dataset.getSpec().getTtlMs() <= state.clock().expiry().latestMs())
+                        && push.getAsOfMs() + dataset.getSpec().getTtlMs()
+                                <= state.clock().expiry().latestMs())
                 .isEmpty();
     }
 
@@ -135,7 +136,8 @@ record Expiries(Layers layers, StreamState state, Dataset dataset, Proposals out
                     .toBuilder().setOffset(offset).build();
             if (isPending(entry.key(), delta, offset < cursor.getToldBelow() ? cursor.getToldBeforeMs() : 0)) {
                 boolean restored = update != null && update.hasRestoredBy() && !update.hasRepeat();
-                boolean postdated = delta.getExpiresAtMs() - ttlMs() > state.clock().latestMs();
+                boolean postdated =
+                        delta.getExpiresAtMs() - ttlMs() > state.clock().latestMs();
                 if (!restored && !postdated && offset >= cursor.getOrderedFrom()) {
                     return false;
                 }

@@ -1,6 +1,5 @@
 package dev.tarn.server.scan;
 
-import java.util.function.Supplier;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
@@ -16,6 +15,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Answers the consumers of changes, under the budget for pushes, and keeps nothing of them. Call it on the loop alone. */
@@ -75,8 +75,7 @@ public final class ChangePages {
                         Budget.Use.PUSH,
                         dataset.getId(),
                         PATIENCE_MS,
-                        () -> replica.jobs()
-                                .use(replica.activity(), resources.slowWork(), job),
+                        () -> replica.jobs().use(replica.activity(), resources.slowWork(), job),
                         ChangedRows.Filled::costBytes)
                 .thenApply(ChangedRows.Filled::page)
                 .thenApply(filled -> {
@@ -84,7 +83,9 @@ public final class ChangePages {
                     quotas.charge(dataset, filled.getRowsCount(), filled.getSerializedSize());
                     rowsSent.increment(filled.getRowsCount());
                     // The rows may have a schema that came while they were read.
-                    return filled.toBuilder().setSchemas(replica.dataset().getSchemasCount()).build();
+                    return filled.toBuilder()
+                            .setSchemas(replica.dataset().getSchemasCount())
+                            .build();
                 });
     }
 

@@ -2,9 +2,6 @@ package dev.tarn.server.scan;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import dev.tarn.protocol.batch.PackedValues;
-import dev.tarn.protocol.Limits;
-import java.util.function.Supplier;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
@@ -14,7 +11,9 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.ListedKeys;
@@ -30,6 +29,7 @@ import dev.tarn.store.base.PrefixDirectory;
 import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
 import dev.tarn.store.stream.StreamedPrefixes;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Fills one page with what the {@link ChangedKeys} read as. It blocks. */
 final class ChangedRows extends Proposals {
