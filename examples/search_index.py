@@ -35,6 +35,7 @@ class Index:
                 time.sleep(1)
                 continue
             if changes.reset:
+                self.token = None
                 self.documents.clear()
             for row in changes.rows:
                 if row.value is None:

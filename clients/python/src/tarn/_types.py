@@ -79,7 +79,7 @@ class ChangedRow(Generic[V]):
 
 @dataclass(frozen=True)
 class Changes(Generic[V]):
-    """Drop all that you have if `reset` is set, apply the `rows` by their ids, and then keep `next`."""
+    """On `reset`, drop your saved token and then all rows. Apply the `rows` by their ids, and then keep `next`."""
 
     reset: bool
     rows: list[ChangedRow[V]]

@@ -63,7 +63,7 @@ final class ChangeNotifier implements Runnable {
     private volatile boolean mayTellErasures = true;
     private boolean resting;
 
-    /** Null until the first swap has been told. */
+    /** Null until a swap has been told. */
     private @Nullable Serving told;
 
     /** By partition. */
@@ -199,6 +199,8 @@ final class ChangeNotifier implements Runnable {
             now[partition] = serving.changedKeys(partition).fromNow();
             announce(serving, partition, 0);
         }
+        // A call that throws may have dropped the listener's rows, so it is made again even after a rollback.
+        told = null;
         listener.onSwap(serving.version());
         refused.clear();
         cursors = now;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * One answer of {@link TarnClient#changes}. A consumer drops all that it has if {@link #reset} is set, applies the {@link #rows} by their ids,
+ * One answer of {@link TarnClient#changes}. A consumer drops its saved token and then all its rows if {@link #reset} is set, applies the {@link #rows} by their ids,
  * and then keeps {@link #next}. It then has exactly the dataset's rows, as of {@link #lagMs} ago.
  */
 public final class Changes {

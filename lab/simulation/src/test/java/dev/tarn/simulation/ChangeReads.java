@@ -125,6 +125,7 @@ final class ChangeReads {
         private final long longestPauseMs;
         private Saved saved = new Saved(null, Map.of(), 0, NEVER, 0);
         private Saved earlier = saved;
+        private boolean resetSinceEarlier;
         private int lives;
         private String failure = "";
 
@@ -143,9 +144,14 @@ final class ChangeReads {
                 return;
             }
             if (!reads.isStopped() && world.oneIn(25)) {
-                saved = earlier;
+                // Unless it saves its rows together with its token, it comes back with newer rows.
+                boolean together = resetSinceEarlier || world.oneIn(2);
+                saved = together
+                        ? earlier
+                        : new Saved(
+                                earlier.token, saved.rows, earlier.version, earlier.freshAsOfMs, earlier.partitions);
+                done.add(together ? "consumer that resumes" : "token that is older than its rows");
                 lives++;
-                done.add("consumer that resumes");
             }
             ChangeOptions options = ChangeOptions.after(saved.token)
                     .withPart(part, parts)
@@ -205,7 +211,11 @@ final class ChangeReads {
                 done.add("growth without a reset");
             }
             saved = new Saved(changes.next(), rows, changes.version(), freshAsOfMs, partitions);
-            earlier = world.oneIn(8) ? saved : earlier;
+            resetSinceEarlier |= changes.reset();
+            if (world.oneIn(8)) {
+                earlier = saved;
+                resetSinceEarlier = false;
+            }
         }
 
         private boolean isMine(int key) {

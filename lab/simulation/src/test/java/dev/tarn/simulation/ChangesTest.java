@@ -54,6 +54,37 @@ class ChangesTest {
         });
     }
 
+    /** W1770. */
+    @Test
+    void anAnswerThatWasAppliedButNotSavedIsUndoneByARollback() {
+        for (PushOptions bad : List.of(PushOptions.DEFAULT.asPatch(), PushOptions.DEFAULT)) {
+            Quiet.play(quiet -> {
+                load(quiet, PushOptions.DEFAULT, 0, 8, 1);
+                Copy copy = new Copy(quiet).catchUp();
+                String saved = copy.token;
+                load(quiet, bad, 3, 11, 2);
+                copy.catchUp();
+                quiet.await(quiet.admin()
+                        .versions(Rows.DATASET, Duration.ofMinutes(1))
+                        .rollBack(null, false));
+
+                copy.token = saved;
+                copy.catchUp();
+            });
+        }
+    }
+
+    @Test
+    void manyPatchesBetweenTwoCallsCostNoSnapshot() {
+        Quiet.play(quiet -> {
+            load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+            Copy copy = new Copy(quiet).catchUp();
+            LongStream.range(0, 12).forEach(key -> load(quiet, PushOptions.DEFAULT.asPatch(), key, key + 1, 2));
+
+            assertThat(copy.catchUp().told).hasSize(12);
+        });
+    }
+
     @Test
     void aSnapshotGoesOnThroughAGrowthCheckpointsAndARewrite() {
         List<Consumer<Quiet>> events = List.of(

@@ -149,17 +149,24 @@ final class Judge {
         return seen.size();
     }
 
-    /** Neither a patch nor a new number for the same rows may cost a snapshot. */
+    /** Neither patches nor the next number for the same rows may cost a snapshot. A number that was skipped may have left no trace. */
     private void check(Reset reset) {
-        List<Version> before = numbers.floorEntry(reset.from()).getValue();
-        List<Version> after = numbers.floorEntry(reset.to()).getValue();
-        if (before.size() == 1
-                && after.size() == 1
-                && Collections.indexOfSubList(
-                                after.getFirst().pushes(), before.getFirst().pushes())
-                        == 0) {
-            throw new AssertionError(reset + " was needless, from " + before + " to " + after);
+        for (long number = reset.from() + 1; number <= reset.to(); number++) {
+            List<Version> before = numbers.floorEntry(number - 1).getValue();
+            List<Version> after = numbers.floorEntry(number).getValue();
+            if (before.size() > 1
+                    || after.size() > 1
+                    || Collections.indexOfSubList(
+                                    after.getFirst().pushes(), before.getFirst().pushes())
+                            != 0
+                    || (number < reset.to()
+                            && after.getFirst()
+                                    .pushes()
+                                    .equals(before.getFirst().pushes()))) {
+                return;
+            }
         }
+        throw new AssertionError(reset + " was needless");
     }
 
     private void check(Count count) {

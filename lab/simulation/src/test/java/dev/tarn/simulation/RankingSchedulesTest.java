@@ -38,7 +38,12 @@ class RankingSchedulesTest {
                             "call by label",
                             "version below the session's floor")
                     .contains("whole list", "list that was cut short", "replica's list", "embedded answer")
-                    .contains("whole copy", "changes with more", "consumer that resumes", "reset")
+                    .contains(
+                            "whole copy",
+                            "changes with more",
+                            "consumer that resumes",
+                            "token that is older than its rows",
+                            "reset")
                     .contains(
                             "new version without a reset", "erased row that a consumer had", "growth without a reset");
         }

@@ -107,7 +107,7 @@ public final class ChangeCall {
         long freshAsOfMs = control.follower.datasetsFreshness().asOfMs();
         ClusterState state = control.state();
         Dataset dataset = States.requireDataset(state, name, 0);
-        Optional<ChangeToken.Builder> moved = ChangeTokens.moved(token, dataset);
+        Optional<ChangeToken.Builder> moved = ChangeTokens.moved(token, state, dataset);
         reset |= moved.isEmpty();
         new Round(state, dataset, moved.orElseGet(() -> ChangeTokens.afresh(token, dataset)), freshAsOfMs).ask();
     }

@@ -9,6 +9,7 @@ import dev.tarn.client.ChangeOptions;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangeToken;
 import dev.tarn.proto.ChangeTokenOrBuilder;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.Version;
@@ -123,12 +124,17 @@ final class ChangeTokens {
     }
 
     /** The token for the dataset's current version and partitions. Empty if the consumer must start over. */
-    static Optional<ChangeToken.Builder> moved(ChangeToken before, Dataset dataset) {
+    static Optional<ChangeToken.Builder> moved(ChangeToken before, ClusterState state, Dataset dataset) {
         if (before.getDatasetId() == 0 || !isCoveredBy(before, dataset)) {
             return Optional.empty();
         }
         ChangeToken.Builder token = at(before, dataset).clearLayers().clearCursors();
-        Optional<List<Long>> changed = RowChanges.between(dataset, before.getRows(), token.getRows());
+        Optional<List<Long>> changed = RowChanges.since(
+                state,
+                dataset,
+                before.getVersion(),
+                before.getRows(),
+                DatasetCodec.of(dataset).schemas().currentId());
         if (changed.isEmpty()) {
             return Optional.empty();
         }

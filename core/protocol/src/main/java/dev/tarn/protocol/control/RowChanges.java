@@ -2,13 +2,17 @@ package dev.tarn.protocol.control;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +72,46 @@ public final class RowChanges {
         return Optional.of(Stream.concat(had.stream().skip(kept), has.stream().skip(kept))
                 .distinct()
                 .toList());
+    }
+
+    /**
+     * The same for a consumer that may also have applied, and not saved, an answer of any version since its own. Each number in between
+     * must be accounted for, since a bad push or patch and its rollback leave no other trace.
+     */
+    public static Optional<List<Long>> since(
+            ClusterState state, Dataset dataset, long number, HeldRows before, int schemaId) {
+        Set<Long> layers = new LinkedHashSet<>();
+        long current = States.currentVersion(dataset).getNumber();
+        Set<Long> harmless = current > number + 1 ? harmlessNumbers(state, dataset) : Set.of();
+        for (long next = current; next > number || next == current; next--) {
+            Optional<Version> kept = States.version(dataset, next);
+            Optional<List<Long>> changed =
+                    kept.flatMap(served -> between(dataset, before, rows(dataset, served, schemaId)));
+            if (changed.isEmpty() && (kept.isPresent() || !harmless.contains(next))) {
+                return Optional.empty();
+            }
+            changed.ifPresent(layers::addAll);
+        }
+        return Optional.of(List.copyOf(layers));
+    }
+
+    /** Those of the served patches, of aborted canaries, and of the patches of the group's other members. */
+    private static Set<Long> harmlessNumbers(ClusterState state, Dataset dataset) {
+        List<Long> served = States.currentVersion(dataset).getPatchesList();
+        Set<Long> numbers = new HashSet<>();
+        for (Dataset member : state.getDatasetsMap().values()) {
+            boolean own = member.getId() == dataset.getId();
+            boolean grouped = !dataset.getGroup().isEmpty() && member.getGroup().equals(dataset.getGroup());
+            for (Push push : own || grouped ? member.getPushesList() : List.<Push>of()) {
+                boolean addsNothing = push.getStage() == Push.Stage.ABORTED
+                        || (PushKind.of(push) == PushKind.PATCH
+                                && (own ? served.contains(push.getId()) : push.getTogetherCount() <= 1));
+                if (addsNothing && (own || push.getVersion() > dataset.getGroupFrom())) {
+                    numbers.add(push.getVersion());
+                }
+            }
+        }
+        return numbers;
     }
 
     /** The layer that has that one's keys now: itself, or the merge that took it in. Empty if none is sure to. */
