@@ -52,3 +52,16 @@ Both were found by reading, and the simulation could show neither.
 
 A simulated consumer that paused for 6 s between pages of four rows never ended its snapshot, with a checkpoint every few seconds. That is the stated limit, so such consumers now hurry at a schedule's end.
 The schedules had also drawn almost no growth that ended, since that takes ten minutes unless versions retire by age. An assertion on the counts showed it.
+
+**W1770, found by an independent tester (a model) by reading.** A consumer that saves its token after its rows may apply a bad push or patch, die, and come back after the rollback with the token from before. The two ends then
+had the same rows, so it kept the bad ones for good. The oracle missed that because its consumers saved both together. Now every number since the token must be accounted for (`RowChanges.since`), or the consumer is reset.
+Recording the last step back in the control state would spare the resets for skipped numbers, as when a dataset joins a group, but needs a new stored field. A reset that no version causes can't be replayed, so the guide has
+consumers drop their token first. The listener had the same hole when `onSwap` threw.
+
+## How it was checked
+
+- `RankingSchedulesTest` has up to five consumers for each dataset, whole and in parts, quick and slow, which move between regions and go back to earlier tokens. Each answer is judged as a session's read, each caught-up copy as a
+  read of all keys within its lag, and a reset fails the test if only patches can have caused it. Its users now also erase, grow and lose writes beside expiry and groups.
+- `ChangesTest` has what a consumer is spared, long snapshots, and restored values that expire. `ChangesIT`, `SearchIndexIT` and Python's tests have the interfaces.
+- **The recorded check** ran once at full size: `features.py nodes --ranking --loss --rate .12 --minutes 4`, on six cores, before W1770's fix. It had eight faults, the accepted loss included. None of 331,931 changed rows, 1,196 whole copies
+  and 189 resets was wrong. [lists.md](lists.md) has its verdict. A calm run's record had all 13 plants noticed, a consumer that misses the last changes among them.

@@ -74,7 +74,9 @@ A top 20 sends 2.7 KB, and the list 31 KB. The directory of the million keys has
   was current, claimed that the dataset was missing.
 - A second run had 41,037 listed rows and 3,090 answers of kept versions, through patches, erasures, growth, kills and a wipe of all servers. None was wrong, and the three new plants were noticed. **Its verdict was still `broken`.** It had three cores under a load
   average of over 200, and every restore ran out of the script's 60 s, so a feed stayed held and its last messages never arrived. That load is the likely cause, and was not shown to be. The plant that moves patches' cuts was missed, with only two patches in the record.
-  No run has had `--loss`, or an earlier version by label in a complete record. Run it again on eight quiet cores.
+- A third run, `features.py nodes --ranking --loss --rate .12 --minutes 4` on six cores, was complete: eight faults with an accepted loss, 12 restores, 77,819 listed rows, and 6,541 answers of kept versions, 158 of them of an earlier
+  version by label. **No answer was wrong, no call failed without cause, nothing timed out, and nothing was untested.** So the timeouts did come from the load. The judge still printed `broken`, for one event: a log node died of a SIGKILL that
+  the script hadn't sent. Another program on the machine was then killing by saved process ids that had gone stale, which is the likely cause, and could not be confirmed. It was not run again.
 
 ## Not built
 

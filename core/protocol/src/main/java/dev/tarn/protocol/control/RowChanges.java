@@ -25,7 +25,7 @@ public final class RowChanges {
 
     private RowChanges() {}
 
-    /** @param schemaId that under which rows are shown */
+    /** What the version reads as under that schema. */
     public static HeldRows rows(Dataset dataset, Version version, int schemaId) {
         Hasher reading =
                 Hashing.farmHashFingerprint64().newHasher().putInt(schemaId).putInt(dataset.getLossesAccepted());

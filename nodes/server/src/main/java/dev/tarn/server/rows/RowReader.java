@@ -131,7 +131,7 @@ public final class RowReader {
         return read(key, _ -> {});
     }
 
-    /** @param beforeReading is told about how many bytes are to be read */
+    /** The same, and it first tells about how many bytes are to be read. */
     public Resolved read(byte[] key, IntConsumer beforeReading) {
         StreamState state = version.stream().state();
         long erasedAt = erasures.offsetOf(key);
