@@ -262,7 +262,7 @@ class GrowthTest {
                 quiet.runFor(60_000);
                 long counted = quiet.await(quiet.admin().streamedKeys(List.of(quiet.dataset())))
                         .of(quiet.dataset());
-                assertThat(counted).isBetween(200L, 200L + 120 * doublings);
+                assertThat(counted).isBetween(200L, 200L + 120L * doublings);
             }
         });
     }
