@@ -38,8 +38,9 @@ That patch did not cure it: with it the lag reached 12.6, 9.8 and 14.6 s in thre
 |---|--:|
 | Before | 9.2 |
 | No stale donors | 12.6; 9.8; 14.6 under the profiler |
-| And the second cure | 8.6 by that cause, and 10.2 by the first |
+| And the second cure | 8.4 by that cause, and 10.2 by the first |
 
+The first three figures come from metrics, read every 2.5 s, and the others from the replicas' own lines, which miss less.
 Detaching the deltas at once, on the loop, was rejected: a read that had already taken the old version could see a position without its fold.
 The rule about donors was kept, since it is shorter than the one that it replaced, but no run shows a gain from it.
 
