@@ -160,3 +160,11 @@ The clients also reported less lag, mostly 2 to 3 s in place of 3 to 4 s, which 
 ## Power loss
 
 [The manual](../docs/performance.md#power-loss) has the run. Of 4.6 million writes, 4,008,190 were saved and 153,275 refused. Of the 438,535 with an unknown outcome, 11,951 were there, in all regions alike.
+
+## Plans with wide reads
+
+Both large plans now read 100 keys of 1 to 15 KB, which go to 45 or 50 servers, and their datasets have enough partitions to be scattered. Their rates are estimates: the one machine's from 0.6 ms a message, and the separate machines' from the 160 MB/s that one has sent.
+The one machine's recorded dataset has 400 partitions in place of 2,000, since those idled on 13 cores and their rebuilds never fitted the drain.
+
+`trials/full-size` now takes any plan, makes the certificates and the timetable, and needs [one command on each machine](trials/full-size/README.md). It ran once with 3 × 4 servers as 22 processes on five cores, with TLS and such reads, and passed:
+all eight promises were kept, and no read or write failed. Neither large plan has run yet. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.

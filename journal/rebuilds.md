@@ -144,6 +144,32 @@ to share its cores, so that pair proves little. [Scattered placement](scattered-
 
 A stream store still comes from one peer, since stores cut their chunks at different offsets. In a scattered dataset that makes six sources.
 
+## The fixed delay
+
+A rebuild beside reads took about 13 s whatever its size. `bench clients lost-server` now prints it second by second. This is one run of 2 GB, with three one-core servers and a log on five cores, in memory, before the change below.
+
+| Second | Bases, MB | Of those from the log | Streams, MB | Replicas that serve, of 24 | Its own budget, MB/s | A peer's |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 19 | 3 | 6 | 0 | 25 | 15 |
+| 3 | 92 | 37 | 16 | 0 | 84 | 31 |
+| 5 | 388 | 272 | 35 | 0 | 528 | 18 |
+| 7 | 930 | 703 | 70 | 3 | 424 | 31 |
+| 9 | 1,371 | 980 | 161 | 11 | 175 | 11 |
+| 12 | 1,800 | 1,358 | 173 | 21 | 54 | 8 |
+
+The guesses had been the cold JVM, the rehearsal and the stream's catch-up. It was the budgets, in three ways.
+
+1. **The empty server paced itself** for its first 4 s. Gets that it only refused made it count as busy, which set its budget to twice the floor. A server that serves nothing now counts as idle, unless those gets are slow.
+2. **Beside reads a budget grew by a quarter** twice a second, so from 8 MB/s it took 6 s to reach 100. A rebuild now doubles it, unless it is between a third and twice the rate that last did harm. Pushes grow as before.
+3. **Streams weren't counted.** They come only from peers, within those budgets, and were 173 MB here. So "0.3 GB" was more than that. The benchmark now counts them.
+
+Never pacing a server that serves nothing was tried first. `RebuildTest` demands that slow reads pace a restarted replica, so that was taken back. What is left is the last rows: once some replicas serve, their reads meet a cold JVM and cut the budget.
+A server with its own machine warms up before clients come, which this benchmark's doesn't.
+
+**The gain is shown only in `BudgetTest`,** where a rebuild now passes 700 MiB/s after 3 s. Two runs at 15 GB hit my limit of 185 s while they still loaded their data, which then had few cores and now has all.
+
+    ./tarn bench clients lost-server --server-mb 300 --ballast-mb 14700 --peak 8000
+
 ## Other runs for release 0.1.0
 
 The manual's mass rebuild is of commit `0fb2bc4`.

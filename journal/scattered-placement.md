@@ -84,13 +84,36 @@ A dead server can't raise the peak. The healthy search ends at the first whole t
 So it holds 1.43 times as much after a failure, and perhaps up to 14% less before one, since busy clients spread a read over more servers. A region is sized for the failure, so scattering starts at 12 servers.
 
 **The rebuild missed its target of 800 MB/s,** and was not run at 15 GB. Beside 440,000 keys a second, 3 GB took 14.4 s, which is 209 MB/s, with a read p99 of 2.9 ms and no failed read. The log gave 1.9 GB of that.
-But 0.3 GB took 13 s, and 5 s with slices. So most of the time, from the first byte until every replica serves, doesn't depend on the bytes. I don't know where it goes: the server's cold JVM, its rehearsal and its stream's
-catch-up are candidates. Next, time the bases apart from the serving, and look at the sources' budgets, which begin at 8 MB/s and grow by a quarter twice a second.
+But 0.3 GB took 13 s, and 5 s with slices. [The entry on rebuilds](rebuilds.md#the-fixed-delay) has the cause.
 
+## What it costs when all is well
+
+The two searches above couldn't tell a cost from chance. These are fixed rates on the same shape, in the order slices, scattered, scattered, slices, on a quiet 32-core virtual machine (commit fbb02407 before its rebase).
+
+    TARN_ONLY_SLICES=true ./tarn bench ladder --shape lost-server --keys 78125 62k 69k 76k
+
+| Thousand keys a second and core | Slices: p99, ms | µs a key | Messages | Scattered: p99, ms | µs a key | Messages |
+|--:|---|---|--:|---|---|---|
+| 62 | 3.1, 3.2 | 9.0, 9.2 | 4.0 | 4.5, 3.7 | 10.8, 10.3 | 5.3, 5.2 |
+| 69 | 3.3, 10.0 | 8.6, 8.9 | 4.0 | 5.4, 5.2 | 10.7, 10.2 | 5.5, 5.6 |
+| 76 | Cut off by my time limit, 4.8 | 8.8 | 4.0 | 7.7, 6.1 | 10.9, 10.4 | 5.8, 5.6 |
+
+**The cost is real: about 18% more CPU for a key, and 10 to 18% of the peak.** My guess had been 3%, and that the rest was the search's noise. It comes with the extra messages, at about 110 µs each, since each carries a query of 14 KB.
+Plain reads were not measured so, and their messages are cheaper. Any one zone would cover a batch with four, but the greedy cover leaves the zone as soon as servers' costs differ, and so more often as the load rises.
+A client that knew the zones could get that back: a model gave 4.0 messages in place of 4.6.
+
+**The choice stays at 12 servers.** A region must hold its load with a server dead. Slices then held 49,000 keys a core, and the scattered region holds 62,000 when well and held 70,000 in its one search without a server.
+That argument doesn't cover the loss of a whole zone, which costs both a third and was not measured.
+
+## The upgrade
+
+`trials/scatter/upgrade.py` rolls one region of 12 servers from release 0.5.0, while a gateway of that release adds to keys and checks 100 values after each write. In its one run, 2,143 writes and 2,210 reads all succeeded and were right.
+A new controller scattered a new dataset over old servers, and an old controller then took over and moved nothing. `tarn dataset scatter` was refused in format 5, and in format 6 took the old dataset from 2 neighbours to 8 in 4 s.
+`tarn verify` found all replicas alike. It has one log node and 20,000 small rows, and CI doesn't run it.
 
 ## What is left
 
-- Regions of 6 to 11 servers keep slices, and so [H155](bugs/H155-slices-cost-copies-in-small-regions.md). Two ways would give the three pairs that its entry describes, but the main job's figures rest on those regions, and were not measured with them.
+- Regions of 6 to 11 servers keep slices, and so [H155](bugs/H155-slices-cost-copies-in-small-regions.md). Scattering would cure it, and its entry says why that isn't done.
 - Three dead servers in three zones are six times as likely to leave a partition to other regions: by arithmetic, 0.24% against 0.04% on 150 servers.
 - A growing dataset's new partitions are scattered even if its old ones lie in slices.
 - With four or five zones, a small region sends more messages than the table says.

@@ -13,4 +13,7 @@ The five that remain should each hold three fifths, so each mate needs another t
 | No top-ups | Three servers hold a ninth more than their share, for good |
 | Three pairs of servers, which each split the partitions in another way | By reasoning it keeps both the two messages and the fewest copies. It was not built, and would change how clients choose replicas |
 
+Scattering now builds those pairs. With `Spread(6, 6)` no small region passed the bound in the test's 200 seeds, though one of 54 servers made 41 copies where 40.8 were allowed. But at 12 servers scattering
+[costs 10 to 18% of the peak](../scattered-placement.md#what-it-costs-when-all-is-well), and the main job's figures are those of six servers, where it was not measured. A few more copies at a rare change cost less than that risk, so the bug stays.
+
 **Tests.** The original bound is kept as a test that is expected to fail. A second test bounds the copies that the slices force.
