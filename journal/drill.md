@@ -167,4 +167,5 @@ Both large plans now read 100 keys of 1 to 15 KB, which go to 45 or 50 servers, 
 The one machine's recorded dataset has 400 partitions in place of 2,000, since those idled on 13 cores and their rebuilds never fitted the drain.
 
 `trials/full-size` now takes any plan, makes the certificates and the timetable, and needs [one command on each machine](trials/full-size/README.md). It ran once with 3 × 4 servers as 22 processes on five cores, with TLS and such reads, and passed:
-all eight promises were kept, and no read or write failed. Neither large plan has run yet. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.
+all eight promises were kept, and no read or write failed. Its clean-up then killed by saved process ids, some of programs that had long ended, and probably hit another test's log node. An id now counts only with its process's start time; that was tried alone, not in a drill.
+Neither large plan has run yet. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.

@@ -34,7 +34,7 @@ children = {}
 def spawn(name, command, **env):
     child = subprocess.Popen(command, env=os.environ | env, stdin=subprocess.DEVNULL, stdout=open(work / f"{name}.log", "a"),
                              stderr=subprocess.STDOUT)
-    (work / f"{name}.pid").write_text(str(child.pid))
+    (work / f"{name}.pid").write_text(f"{child.pid} {birth(child.pid)}")
     children[name] = child
     return child
 
@@ -43,8 +43,14 @@ def tarn(name, *words, opts="", **env):
     return spawn(name, [str(home / "tarn"), "--cluster", cluster, *words], TARN_JAVA_OPTS=opts, **env)
 
 
+def birth(pid):
+    return "".join(read(f"/proc/{pid}/stat").rpartition(")")[2].split()[19:20])
+
+
 def pids():
-    return {file.stem: int(file.read_text()) for file in work.glob("*.pid")}
+    """Of those that still exist. The number of one that has ended may be another program's by now."""
+    saved = {file.stem: file.read_text().split() for file in work.glob("*.pid")}
+    return {name: int(words[0]) for name, words in saved.items() if words[1:] == [birth(words[0] if words else 0)]}
 
 
 def start():
@@ -107,11 +113,10 @@ def whole():
 
 def faults():
     zero = int((work / "zero").read_text())
-    own = [pids()[node["name"]] for node in me["nodes"]]
     for fault in json.loads((folder / "faults.json").read_text())["faults"]:
         if me["host"] in fault["hosts"]:
             time.sleep(max(0, zero + fault["second"] - time.time()))
-            for pid in own:
+            for pid in [pid for name, pid in pids().items() if any(node["name"] == name for node in me["nodes"])]:
                 try:
                     os.kill(pid, dict(pause=signal.SIGSTOP, resume=signal.SIGCONT, kill=signal.SIGKILL)[fault["act"].lower()])
                 except ProcessLookupError:
