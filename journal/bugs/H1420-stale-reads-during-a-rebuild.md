@@ -44,6 +44,15 @@ The first three figures come from metrics, read every 2.5 s, and the others from
 Detaching the deltas at once, on the loop, was rejected: a read that had already taken the old version could see a position without its fold.
 The rule about donors was kept, since it is shorter than the one that it replaced, but no run shows a gain from it.
 
-**It stays open.** `HeavyBugsIT`'s case is written for eight cores, and only five were free. On those it is an overload by 1.6 times, and with both cures it failed: 624 values broke Fresh in 32,729 steady reads, all during the drain, with lags up to 33 s.
-A server then has a fifth of a core, and its stream's threads get about a third of that. The rest goes to reads, the loop and the compiler, since threads aren't ranked in a crowded cluster. Next, run it on eight cores, and remove its `@KnownBug` only if that passes.
+`HeavyBugsIT`'s case then ran unchanged, with both cures, once on each size of machine.
+
+| Cores | Fresh | Recovery, which it doesn't assert |
+|---|---|---|
+| Eight, for which it is written | **Held** in 44,177 steady reads, so it passed | Broken once. After the last fault, `budget`, one server of east wasn't whole within 180 s. Single replicas lagged by up to 16.7 s meanwhile |
+| Five, an overload by 1.6 times | **Broken** by 624 values in 32,729 steady reads, all during the drain, with lags up to 33 s | Broken once |
+
+**It stays open,** as a race, since full cores can still break Fresh.
+A server then has a fifth of a core, and its stream's threads get about a third of that. The rest goes to reads, the loop and the compiler, since threads aren't ranked in a crowded cluster.
+The server that didn't recover is not explained, as the test deletes its logs. Its serving replicas were fresh. My guess is that its spare threads rested so much that another replica never had the newest version, which changes every few seconds there.
+No run of the earlier build shows whether that is new. Next, run `lab/check/run regions --faults budget --keep` on full cores, and ask `tarn status` what that server lacks.
 A base that is found damaged is still closed at once, and can stop its stream in the same way until a spare thread runs.
