@@ -9,7 +9,7 @@ And each server had one of six health states, with probes, relapses and hiccups 
 ## The rule
 
 `Stragglers` has it. A call is overdue once it has taken the usual time, and the read has then heard nothing for 0.4 ms plus a margin. The margin is twice the usual time while half of the calls
-are open, and falls to nothing with the rest. Three things keep hedges from feeding a queue: none leaves while the latest answer was about as slow, each costs two calls of the budget, and the timer
+are open. With the rest, both it and the usual time itself fall to nothing ([why](#the-last-call-of-a-wide-read)). Three things keep hedges from feeding a queue: none leaves while the latest answer was about as slow, each costs two calls of the budget, and the timer
 looks at the sockets once more before it acts.
 
 A server is now only a *suspect* or not: from a call that is overdue or fails, until it answers a later one. How long it has been late or silent is computed from two times.
@@ -48,10 +48,32 @@ A run of 3 × 1,500 servers failed 9,400 of 90,000 reads as a zone died, nearly 
 only the first left reads to time out. A read kept all its room in the window until its slowest call ended, so a thread had 21 reads under way. And one stalled server paused the whole read, though among a hundred there nearly always is one.
 The run on real machines has not been repeated.
 
+## The last call of a wide read
+
+Timestamps in each read showed where a stall's cost went. These are medians of about 150 hedged reads on 501 servers, in ms from the read's start, from one run each on six cores of a busy machine.
+
+| Rule | Last other reply | Timer | Hedge sent | End | End of reads with no stall |
+|---|--:|--:|--:|--:|--:|
+| As first built | 2.42 | 3.26 | 3.40 | 3.59 | 2.43 |
+| The 0.4 ms count from the call, and not from the last reply | 2.59 | 3.39 | 3.54 | 3.74 | 2.59 |
+| **That, and the usual time falls with the open calls** | 2.52 | 2.82 | 2.96 | 3.10 | 2.58 |
+
+The first step alone gained nothing, since the usual time still had to pass, and in a wide read that is the client's own 2.3 ms. Together they cut a stall's cost from 1.15 ms to 0.52, with no more repeats (0.15 a read).
+What is left is the margin, the thread's wake-up, planning the hedge in cold code, and its round trip, at about 0.15 ms each. Calls abroad, and calls that were sent alone, keep their whole usual time.
+
+## Kills
+
+[A trial](trials/client-slow-calls.patch) logs each slow call by server and cause. With it, `clients kill --regions 1 --peak 28000` ran twice on a quiet machine of 32 cores, at commit 583942b1.
+The calm p99 was 1.3 ms. With a server killed it was 60 and 78 ms, and 0 and 1,292 reads failed. **Every slow call had waited in a survivor's queue,** for 20 to 80 ms and evenly on both, and few were hedged.
+That peak is the saturated rate, so the two were at 82% of all that they can do. No choice of replica helps there.
+
+In simulation, two such servers that are three times as slow for 150 ms fail 392 reads. With no hedges at all they fail 199, with no pauses behind stalled servers 479, and with a longer patience as many as before.
+
+With TLS and 15 KB, one read is 1.5 MB from a single core, and the search for a peak failed at its first step. At 206 reads a second p99 was 4.9 and 5.4 ms in calm, and 7.9 through a kill, with no failed read.
+
 ## Left
 
-- **Kills and rolling restarts have not been measured on real processes with these rules.** The one run on a quiet machine passed our own time limit, and its output was lost. [A trial](trials/client-slow-calls.patch) logs each slow call by server and cause.
-  On five cores it showed only [the clients' own work at a kill](client-practice.md), and next to nothing 2 to 3 s later. That was at a fifth of the rate, so the cause of the slow reads there is still unknown.
-- **The code did not shrink.** Routing, overload and recovery had 3,581 lines and 103 numeric constants, and have 3,856 and 115. The cover is about half of the new lines. What the states had said is still needed, as times and ranks.
+- **The code did not shrink.** Routing, overload and recovery have 3,685 lines and 108 numeric constants, where 0.5.0 had 3,443 and 95. The cover went from 153 lines to 84 on bit sets, with the same choices.
+  The growing grace of a read's later hedges looked like a leftover, which the budget had replaced. Without it, a hiccup of two servers failed 778 reads in place of 136, as the mean of six seeds. It stays.
 - A lone reader of servers that each lose a fifth of its calls failed one read in 75 runs of 2,000, where 0.5.0 failed none in 50. Hedges cost more now, and a lost call that can't be hedged waits for 2 s. TCP loses no single calls.
 - The usual time is kept by region. A dataset on disk and one in memory share it.

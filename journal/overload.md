@@ -1,6 +1,6 @@
 # Servers control overload
 
-`Shedder`, `Shares` and `HotPrefix` have since given way to [one queue](queue.md).
+`Shedder`, `Shares` and `HotPrefix` have since given way to [one queue](queue.md), and a client now [tells a stall from an overload](bugs/H1710-a-stall-was-taken-for-an-overload.md).
 
 ## The problem
 

@@ -95,4 +95,14 @@ This helps only clients that send a slice thousands of gets a second. In a regio
 **A plain greedy cover is uneven in a small region.** If a read has 6 partitions on one server and 5 on the next, the first always wins, though any two servers would do. With 50 clients that overloaded four servers with the same keys,
 the answered share fell to 65 to 80% in a fifth of the seconds. So the first choice, which decides the others there, goes to the cheapest server that is within 30% of the best. One such second in 30 is left, where 0.5.0 had none, and its cause is unknown.
 
+**A small scattered region gets more calls than it needs,** since a server of another column sometimes ties with the right one. These are calls for 100 keys in a model with uneven costs:
+
+| Servers | 12 | 30 | 60 | 150 | 501 |
+|---|--:|--:|--:|--:|--:|
+| As built | 4.6 | 12.3 | 22.1 | 38.2 | 62.0 |
+| A server counts less once others have taken some of its keys | 4.5 | 11.9 | 22.4 | 38.7 | 62.3 |
+| The first choice's column counts 1.3 times | 4.0 | 10.3 | 20.7 | 38.1 | 62.8 |
+
+The last is worth building for regions of under 100 servers, but the control state would have to name the columns. A replica's place in its list doesn't, since the leader comes first.
+
 Costs come from calls in flight, lateness and [reported waits](hedging.md). Keeping each client to a fixed third of the servers was not built: it gained 3% in the prototype, and on a scattered placement it would cost a fifth more calls.

@@ -70,7 +70,11 @@ What stands in the way of 4 ms is the calm median of 2.8 to 3.2, which is all CP
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 21% | 12% | 13% | 7% | 4% | 6% | 3% | 8% |
 
-The next steps are to write a call that is made on its connection's thread at once, without the outbox and a task, and to keep the connection in the `Peer` in place of looking up its address. By the profile they are worth about 5%, which would be 1.25 times C.
+**The 6% for handing calls over is waiting for memory, and not for the hand-over.** [A trial](trials/outbox-on-its-thread.patch) made the outbox a plain queue of its own thread. Adding to it and taking from it
+were 2.1% of the process before and 2.6% after, so it was dropped. Writing at once would also stop a busy client's gets from sharing a write. Looking up the address is 1.1%, and was left.
+
+Of the process, the kernel has 37 to 42% and BoringSSL 16%, as C has them. The rest has no large part: the copy and its checksum 6%, planning 5%, Netty's wrapper of the engine 3 to 4%, the driver and waking the thread 5%,
+and a dozen first touches of cold objects at about 1% each. The benchmark's ZGC heap gets no huge pages. One run under G1, whose heap does, took 22.1 µs a key where the runs around it took 24.5 to 27.7.
 
 ## Faults
 

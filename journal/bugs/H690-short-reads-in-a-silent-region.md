@@ -21,6 +21,14 @@ A read that pauses behind stalled servers now also wakes in time for that.
 
 **Limits.** A read needs 100 ms and two round trips abroad, so one with less time still fails in the first moments. If the called server has itself just fallen silent as an overload begins, short reads can go abroad.
 
+**Why the 100 ms stay.** In simulation, 100 clients read 2,000 times a second, 60 ms from the next region. Half the wait would send reads abroad in a mere hiccup, and still not save those of 150 ms.
+
+| Timeout, ms | Reads that fail as the region falls silent: with 100 ms; with 50 | Calls abroad in a hiccup of 80 ms: with 100; with 50 |
+|--:|---|---|
+| 150 | 261; 86 | 4; 121 |
+| 200 | 105; 7 | 2; 105 |
+| 250 | 2; 0 | 2; 2 |
+
 **Tests.** `ManyClientsTest.readsWithShortTimeoutsLeaveASilentRegionInTime`, whose seven cases failed before, `anOverloadThatLooksLikeSilenceStaysAtHome`, and `OutagesIT.aShortReadGoesToAnotherRegion`.
 
 **Rerun.** The script passes.
