@@ -14,6 +14,7 @@ import dev.tarn.protocol.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -318,6 +319,25 @@ class OverloadTest {
         offer(5000, 10);
         assertThat(refusedInMs.size()).as("refused reads").isZero();
         assertThat(answeredInMs.size()).isGreaterThan(49_000);
+    }
+
+    @Test
+    void aQuietDatasetIsNotPausedForTheLateCallsOfALoudOneInTheSameClient() {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("quiet"));
+        limitServers();
+        List<Long> quietMs = new ArrayList<>();
+        loop.repeat(20, () -> {
+            long startMs = loop.nowMs();
+            var unused = clients.get(0)
+                    .raw("quiet")
+                    .getAllAsync(KEYS, options)
+                    .thenRun(() -> quietMs.add(loop.nowMs() - startMs));
+        });
+        for (int surge = 0; surge < 5; surge++) {
+            offer(CAPACITY / 3, 4);
+            offer(3 * CAPACITY, 1);
+        }
+        assertThat(Collections.max(quietMs)).isLessThan(20);
     }
 
     @Test

@@ -152,7 +152,7 @@ final class BatchGet {
         int stalled = 0;
         for (Part part : proposed) {
             if (part.place != Rank.FAILING) {
-                stalled += part.replica.isStalled(nowMs) ? 1 : 0;
+                stalled += part.replica.isStalledFor(recovery.tenant(), nowMs) ? 1 : 0;
                 refused |= replicas.wouldRefuse(part.replica);
             }
         }

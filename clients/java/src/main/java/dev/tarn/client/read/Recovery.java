@@ -121,7 +121,7 @@ final class Recovery {
                 peer.onFailed(nowMs);
                 metDeadServer = true;
             } else if (!part.large) {
-                peer.onOverdue(part.sentMs, nowMs);
+                peer.onOverdue(tenant, part.sentMs, nowMs);
             }
             if (peer.remote) {
                 replicas.onUnreached(peer.latency);

@@ -1,6 +1,7 @@
 package dev.tarn.client.route;
 
 import dev.tarn.client.overload.Cutoff;
+import dev.tarn.client.overload.Tenant;
 import dev.tarn.protocol.get.ServerLoad;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,7 +50,11 @@ public final class KnownReplica {
     }
 
     /** Whether more calls would only lengthen a queue that is too long already. A cutoff, once it is known, sees to that. */
-    public boolean isStalled(long nowMs) {
+    public boolean isStalledFor(Tenant tenant, long nowMs) {
+        return isStalled(nowMs) && (tenant.equals(peer.lateFor) || peer.silentForMs(nowMs) > peer.latency.backlogMs());
+    }
+
+    private boolean isStalled(long nowMs) {
         return peer.isLate()
                 && (cutoff.isSet(nowMs) ? peer.silentForMs(nowMs) : peer.lateForMs(nowMs)) > peer.latency.backlogMs();
     }

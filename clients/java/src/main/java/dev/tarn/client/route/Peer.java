@@ -1,10 +1,12 @@
 package dev.tarn.client.route;
 
+import dev.tarn.client.overload.Tenant;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.Priority;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server: what the control state says of it, and what became of this client's calls. It is a <em>suspect</em> from when a call
@@ -39,6 +41,8 @@ public final class Peer {
     // When the first and the last of the overdue calls were sent.
     private volatile long overdueFromMs = NEVER;
     private long overdueUpToMs;
+    /** Whose call was last found overdue. A server has a line for each tenant, so it may be answering the others at once. */
+    volatile @Nullable Tenant lateFor;
 
     Peer(int id, Server server, boolean remote, Latency latency, Consumer<Peer> onSuspected) {
         this.id = id;
@@ -137,12 +141,13 @@ public final class Peer {
         return latency.silence.exceeds(forMs, nowMs);
     }
 
-    public void onOverdue(long sentMs, long nowMs) {
+    public void onOverdue(Tenant tenant, long sentMs, long nowMs) {
         latency.silence.begin(nowMs);
         boolean known;
         synchronized (this) {
             known = isSuspect();
             overdueUpToMs = isLate() ? Math.max(overdueUpToMs, sentMs) : sentMs;
+            lateFor = tenant;
             overdueFromMs = Math.min(overdueFromMs, sentMs);
         }
         if (!known) {
