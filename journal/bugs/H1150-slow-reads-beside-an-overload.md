@@ -42,5 +42,14 @@ their four servers share one core, so a get also waits for three other processes
 
 ## The client's half
 
-Other prefixes' reads share a thread and its connections with the hot one's, in order of arrival. [A trial](../trials/limited-prefix-lane.patch) sends the reads of a prefix that a server has limited through the lane for large reads.
-One run of `hot-prefix --short` with it and one without were on a machine far too busy to tell: in both, other prefixes were about as slow as another dataset. It was not kept. Run the full scenario both ways on eight quiet cores.
+Other prefixes' reads shared a thread and its connections with the hot one's, in order of arrival. A prefix that a server has limited now goes through the lane for large reads.
+Each row is one run of the full `hot-prefix` on six cores of a busy machine, and has the p99 of its two windows in ms.
+
+| Client | Other prefixes, in the same clients | Another dataset, in its own | The hot prefixes' keys a second, in millions |
+|---|---|---|---|
+| Before | 770; 365 | 208; 30 | 3.5; 3.2; 2.9 |
+| No tenant is paused for another's late calls | 639; 237 | 48; 50 | 3.6; 2.5; 2.0 |
+| The lane alone | **38; 65** | 130; 64 | 4.0; 2.1; 2.2 |
+
+The pause was a wrong guess at this cause. It is kept, since it is real for two datasets in one client: as a surge began, a quiet read took 85 ms in simulation, and now takes 6
+(`OverloadTest.aQuietDatasetIsNotPausedForTheLateCallsOfALoudOneInTheSameClient`). A loud *dataset* still shares its lane with the client's others.

@@ -20,7 +20,8 @@ public final class CommonCutoff {
 
     CommonCutoff() {}
 
-    boolean isLimited(long prefix, long nowMs) {
+    /** Whether a server has lately set a cutoff for this prefix alone. */
+    public boolean isLimited(long prefix, long nowMs) {
         return limited.at(prefix, nowMs) > 0;
     }
 

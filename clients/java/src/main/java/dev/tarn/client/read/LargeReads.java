@@ -36,7 +36,13 @@ final class LargeReads {
         return bytes >= SMALLEST_BYTES && size >= before + DOUBLINGS_ABOVE_USUAL ? open() : null;
     }
 
-    private synchronized ReadLane open() {
+    /** Also for the reads of a prefix that overloads its servers, which would fill a usual lane just the same. */
+    ReadLane open() {
+        ReadLane opened = lane;
+        return opened != null ? opened : make();
+    }
+
+    private synchronized ReadLane make() {
         if (lane == null) {
             lane = new ReadLane(anyLane.forLargeReads(), true);
         }

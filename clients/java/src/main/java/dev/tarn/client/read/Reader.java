@@ -16,6 +16,7 @@ import dev.tarn.client.ValueViews;
 import dev.tarn.client.cache.CacheUse;
 import dev.tarn.client.cache.PopularKeys;
 import dev.tarn.client.control.ControlView;
+import dev.tarn.client.overload.DatasetLoad;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Router;
 import dev.tarn.proto.Dataset;
@@ -184,7 +185,10 @@ public final class Reader implements ReadSource {
             delivery.deliver(request, get.route(), get.batch, get.finish(router, nowMs));
             return;
         }
-        ReadLane apart = largeReads.laneFor(get.route().load().expectedBytes(get.batch.keys.length));
+        DatasetLoad load = get.route().load();
+        ReadLane apart = load.common.isLimited(get.batch.prefix, nowMs)
+                ? largeReads.open()
+                : largeReads.laneFor(load.expectedBytes(get.batch.keys.length));
         ReadLane lane = apart != null ? apart : chooseLane(blocking);
         lane.start(new Read(this, lane, request, get), blocking);
         if (lifetime.closed()) {
