@@ -126,10 +126,11 @@ and that `-XX:PerMethodTrapLimit=0 -XX:-UseTypeSpeculation` could replace all re
 | Reads that failed in `bench clients kill --regions 1 --peak 28000` | 1,704 | 6,372 and 12,859 |
 
 The runs without it logged no deoptimisation on the survivor that was watched, so those are not the cause. That server's read thread took 70 to 94% of its core, and other threads up to a further quarter.
-That `--peak` is the rate of a saturated server, so the survivors are simply full. The first two traps were removed where they arise, by one task object and by never recording a bucket's exact bound. That was not timed.
+That `--peak` is the rate of a saturated server, so the survivors are nearly full. The run with speculation failed all its reads within 0.4 s, which looks like [H1730](bugs/H1730-a-read-thread-spins-on-the-compiler.md). The first two traps were removed where they arise, by one task object and by never recording a bucket's exact bound. That was not timed.
 
 **A lead.** From 1 s into an overload `Rests` gives the optimising compiler a third of the core. The plain sender's answers fell by a fifth to a half in just that quarter second, in most of eight overloads, and the compiler
-had 12 to 20% of a survivor's core while its reads failed. Try a tenth, which would also delete two constants, and check that a cold server still recovers.
+had 12 to 20% of a survivor's core while its reads failed. A tenth was tried, in two starts each at 9,000 gets a second without a cache. In seconds 10 to 12 it answered 5,800 and 8,300 a second, against 6,200 and 8,600. In a later overload it answered 7,000 and 9,300, against 7,600 and 10,200.
+So it showed no gain, but [H1730](bugs/H1730-a-read-thread-spins-on-the-compiler.md) struck in those runs. Repeat them.
 
 ## Arrivals
 
@@ -145,4 +146,4 @@ All of those found no replica that had caught up with their session within 100 m
 
 ## Size, against 0.5.0
 
-The server's admission, rests and rehearsal had 1,679 lines and 89 named numbers. They now have about 1,890 and 69. **The target of fewer lines is missed.** The rehearsal is 514 of them, and [has to stay](start.md#what-stays).
+The server's admission, rests and rehearsal had 1,679 lines and 89 named numbers. They now have about 1,890 and 69, without `CoreAlarm`, which H1730 made 35 lines and two numbers longer. **The target of fewer lines is missed.** The rehearsal is 514 of them, and [has to stay](start.md#what-stays).

@@ -61,14 +61,13 @@ Single starts differ by 0.3 s, so none of these is shown to be better.
 |---|---|---|
 | As it was | 1.25, 1.5, 1.0, 1.5 | |
 | The cutoff follows every change of the pace | 1.0, 1.0, 1.25, 1.0 | Dropped. Refusals slow the pace, so it fed on itself, and `OverloadTest` fell to 89% answered |
-| **It follows only a pace that quickens while the line is empty** | Not timed on real processes | Chosen. `GetQueueTest` shows it gone within 0.6 s, where 1.7 halvings were left |
+| **It follows only a pace that quickens while the line is empty** | 1.25 and 1.5, in two starts at 5,000 with 100 connections | Chosen. `GetQueueTest` shows it gone within 0.6 s, where 1.7 halvings were left. **On real processes it showed no clear gain** |
 | Rehearse freely while the replicas open | 0.25 four times, but the port opened up to 1.5 s later | No gain in all |
 | [Rehearse one round before listening](trials/rehearse-before-listening.patch) | 0.25 to 2, and about 0.4 s later | No gain shown |
 
 Times are to a quarter of a second. The rehearsal's own listener also ran at the reads' rank, beside real reads on a full core. It now inherits the stream's rank. That was not timed alone.
 
-In 4 of about 25 starts under load, nothing was answered for 0.25 to 1.3 s, some 2 to 4 s after the port had opened. No long safepoint was logged in the one that had such a log, and none was caught under a sampler of threads.
-The generator shared its cores in three of them, so it may have been the one that stalled. All were before the change of rank.
+In some starts nothing was answered for over a second, well after the port had opened. That was [H1730](bugs/H1730-a-read-thread-spins-on-the-compiler.md), whose fix came after the benchmarks on this page.
 
 `tarn bench clients blackout --regions 1 --peak 28600`, on 11 quiet cores, one run: the servers logged their first line after 1.4 to 1.6 s, listened after 3.0 to 3.3, answered most reads from 4.1 and
 **failed the last at 4.9 s. The target of 3.5 is missed.** The first two steps took twice as long there as above. That includes the benchmark's own wait for the dead processes and their ports, which was not timed apart.

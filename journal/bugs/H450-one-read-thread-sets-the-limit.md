@@ -31,3 +31,5 @@ unanswered request, and stays if one slips in. Other threads close a connection 
 while the cores were only 72 and 76% busy. So there is a further cause. Compiled code that is thrown away, and two read threads on one core, are untested guesses.
 
 `HeavyBugsIT.aServerOfFourCoresFailsNoReadBelowItsCapacity` runs those three rates, and is expected to fail. It has not been run, since the server alone needs four cores.
+
+[H1730](H1730-a-read-thread-spins-on-the-compiler.md) is a likely further cause: it stalls a read thread without a trace. Run that test again with its fix.

@@ -9,13 +9,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Gets a busy read thread its core back. Linux now and then hands the core to a thread of lower rank, and chooses again only at its
  * next tick, 4 ms later, or when a thread wakes. So the read thread keeps putting an alarm off. If it stops doing that, the alarm
  * wakes a thread that does nothing else. Each network thread has its own instance. See journal/core-alarm.md.
+ *
+ * <p>That thread also ends a spin. While a compiler replaces a method, the JVM has its callers spin, and a compiler of the lowest rank
+ * that lost the core just then would get it back only after a second. See journal/bugs/H1730-a-read-thread-spins-on-the-compiler.md.
  */
 final class CoreAlarm {
     /** Setting the alarm costs about 10 µs in a virtual machine, so it is put off only when it is nearly due. */
@@ -32,6 +39,11 @@ final class CoreAlarm {
     private static final int FEWEST_GETS_PER_WINDOW = 400;
 
     private static final long WINDOW_NANOS = 100_000_000;
+
+    /** A thread that isn't busy sets the alarm so many times as far ahead, only against a spin. */
+    private static final int CALM_FACTOR = 10;
+
+    private static final long SPIN_NANOS = 2_000_000;
 
     /** How a thread is woken later. */
     interface Timer {
@@ -57,9 +69,25 @@ final class CoreAlarm {
             gets = 0;
             windowStartNanos = nowNanos;
         }
-        if (busy && nowNanos - putOffNanos >= PUT_OFF_EVERY_NANOS) {
+        int factor = busy ? 1 : CALM_FACTOR;
+        if (nowNanos - putOffNanos >= factor * PUT_OFF_EVERY_NANOS) {
             putOffNanos = nowNanos;
-            timer.ringIn(ALARM_NANOS);
+            timer.ringIn(busy ? ALARM_NANOS : 2L * factor * PUT_OFF_EVERY_NANOS);
+        }
+    }
+
+    /**
+     * Stops all threads for a moment, again and again while the read thread works but reads no get. A safepoint has to wait for the
+     * compiler, and so leaves it the core.
+     */
+    static void endSpin(BooleanSupplier silent, LongSupplier cpuNanos, Runnable safepoint) {
+        while (silent.getAsBoolean()) {
+            long beforeNanos = cpuNanos.getAsLong();
+            LockSupport.parkNanos(SPIN_NANOS);
+            if (cpuNanos.getAsLong() - beforeNanos < SPIN_NANOS / 4 || !silent.getAsBoolean()) {
+                return;
+            }
+            safepoint.run();
         }
     }
 
@@ -93,6 +121,8 @@ final class CoreAlarm {
     private static final class Ringer implements Timer {
         final CoreAlarm alarm = new CoreAlarm(this, Turns.ofThisThread().nowNanos());
 
+        private final ThreadMXBean jvm = ManagementFactory.getThreadMXBean();
+        private final long reader = Thread.currentThread().threadId();
         private final int descriptor = Libc.createTimer();
         /** A period and a delay, each in seconds and nanoseconds. */
         private final MemorySegment setting = Arena.ofAuto().allocate(JAVA_LONG, 4);
@@ -121,6 +151,10 @@ final class CoreAlarm {
                 for (int ring = 1; ring < RINGS && alarm.putOffNanos == silentSinceNanos; ring++) {
                     LockSupport.parkNanos(RING_EVERY_NANOS);
                 }
+                endSpin(
+                        () -> !stopped && alarm.putOffNanos == silentSinceNanos,
+                        () -> jvm.getThreadCpuTime(reader),
+                        jvm::findMonitorDeadlockedThreads);
             }
             synchronized (this) {
                 Libc.close(descriptor);

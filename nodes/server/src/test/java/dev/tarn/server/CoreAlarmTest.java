@@ -8,6 +8,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -38,12 +39,27 @@ class CoreAlarmTest {
     }
 
     @Test
-    void aThreadThatHasCalmedDownSetsNone() {
+    void aThreadThatHasCalmedDownSetsItSeldomAndNeverLetsItRing() {
         getsForASecond(100_000, () -> {});
         getsForASecond(2_000_000, () -> {});
-        dueNanos.clear();
-        getsForASecond(2_000_000, () -> {});
-        assertThat(dueNanos).isEmpty();
+        dueNanos.subList(0, dueNanos.size() - 1).clear();
+        getsForASecond(
+                2_000_000, () -> assertThat(dueNanos.getLast() - nowNanos).isBetween(10_000_000L, 20_000_000L));
+        assertThat(dueNanos).hasSizeLessThan(110);
+    }
+
+    @Test
+    void aThreadThatWorksButReadsNoGetIsStoppedUntilItDoes() {
+        AtomicInteger safepoints = new AtomicInteger();
+        CoreAlarm.endSpin(() -> safepoints.get() < 3, () -> nowNanos += 2_000_000, safepoints::incrementAndGet);
+        assertThat(safepoints).hasValue(3);
+    }
+
+    @Test
+    void anIdleThreadIsLeftAlone() {
+        AtomicInteger safepoints = new AtomicInteger();
+        CoreAlarm.endSpin(() -> true, () -> nowNanos += 100_000, safepoints::incrementAndGet);
+        assertThat(safepoints).hasValue(0);
     }
 
     @Test
