@@ -3,6 +3,7 @@ package dev.tarn.embedded;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ChangeCursor;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.HeldRows;
 import dev.tarn.proto.KeyPrint;
@@ -176,7 +177,12 @@ final class ChangeNotifier implements Runnable {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The reader's version is no longer kept");
         }
         Dataset dataset = serving.view().dataset();
-        Optional<List<Long>> changed = told.rows().flatMap(before -> RowChanges.between(dataset, before, rows.get()));
+        // A listener may have read any version since, a canary too.
+        long number = told.version();
+        int schemaId = serving.view().codec().schemas().currentId();
+        Optional<List<Long>> changed = told.rows()
+                .flatMap(before -> RowChanges.since(
+                        ClusterState.getDefaultInstance(), dataset, number, before, serving.version(), schemaId));
         if (changed.isEmpty()) {
             return false;
         }

@@ -17,10 +17,13 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,6 +75,35 @@ class ChangesTest {
                 copy.catchUp();
             });
         }
+    }
+
+    /** W1771. While a call blocks, it may read the patch's rows. */
+    @Test
+    void aListenerIsToldOfAPatchThatCameAndWentDuringItsCall() {
+        Quiet.play(quiet -> {
+            load(quiet, PushOptions.DEFAULT, 0, 8, 1);
+            Queue<Runnable> calls = new ArrayDeque<>();
+            SimApplication application = new SimApplication(quiet.world, "application", "east", List.of(0));
+            application.listenerThread = calls::add;
+            application.start();
+            quiet.runFor(3_000);
+            load(quiet, PushOptions.DEFAULT.asPatch(), 3, 5, 2);
+            quiet.runFor(2_000);
+            application.whileInSwap = () -> {
+                quiet.await(quiet.admin()
+                        .versions(Rows.DATASET, Duration.ofMinutes(1))
+                        .rollBack(null, false));
+                quiet.runFor(2_000);
+            };
+            calls.remove().run();
+            application.whileInSwap = () -> {};
+            for (int turn = 0; turn < 30; turn++) {
+                Optional.ofNullable(calls.poll()).ifPresent(Runnable::run);
+                quiet.runFor(100);
+            }
+
+            assertThat(application.behind()).isEmpty();
+        });
     }
 
     @Test

@@ -53,6 +53,9 @@ final class SimApplication extends SimNode {
     /** Set it before the start, to call the listeners in place of the simulation. */
     Executor listenerThread;
 
+    /** Runs once the listener has read all rows, before its call returns. */
+    Runnable whileInSwap = () -> {};
+
     private record Life(SimClient client, EmbeddedCore reader, Mirror mirror) {}
 
     SimApplication(World world, String name, String region, List<Integer> partitions) {
@@ -183,6 +186,7 @@ final class SimApplication extends SimNode {
                     .filter(life().mirror()::equals)
                     .flatMap(_ -> readHere())
                     .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, "The reader can't answer now"));
+            whileInSwap.run();
         }
 
         @Override

@@ -134,6 +134,7 @@ final class ChangeTokens {
                 dataset,
                 before.getVersion(),
                 before.getRows(),
+                token.getVersion(),
                 DatasetCodec.of(dataset).schemas().currentId());
         if (changed.isEmpty()) {
             return Optional.empty();

@@ -49,7 +49,7 @@ public final class RowChanges {
     }
 
     /** The patches that only one of the two has. Empty if any row may differ. */
-    public static Optional<List<Long>> between(Dataset dataset, HeldRows before, HeldRows now) {
+    private static Optional<List<Long>> between(Dataset dataset, HeldRows before, HeldRows now) {
         // A repeat has a later cut, and so hides streamed writes.
         boolean samePush = before.getPush() == now.getPush()
                 || (before.getFirstPush() == now.getFirstPush() && !dataset.getStreamed());
@@ -77,11 +77,12 @@ public final class RowChanges {
     /**
      * The same for a consumer that may also have applied, and not saved, an answer of any version since its own. Each number in between
      * must be accounted for, since a bad push or patch and its rollback leave no other trace.
+     *
+     * @param state without the dataset, only kept versions count as accounted for
      */
     public static Optional<List<Long>> since(
-            ClusterState state, Dataset dataset, long number, HeldRows before, int schemaId) {
+            ClusterState state, Dataset dataset, long number, HeldRows before, long current, int schemaId) {
         Set<Long> layers = new LinkedHashSet<>();
-        long current = States.currentVersion(dataset).getNumber();
         Set<Long> harmless = current > number + 1 ? harmlessNumbers(state, dataset) : Set.of();
         for (long next = current; next > number || next == current; next--) {
             Optional<Version> kept = States.version(dataset, next);

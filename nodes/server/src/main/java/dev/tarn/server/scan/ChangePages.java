@@ -15,6 +15,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -70,12 +71,25 @@ public final class ChangePages {
             throw new TarnException(ErrorCode.OVERLOADED, "The consumers of changes are over the dataset's read quota");
         }
         int pageBytes = Math.min(PAGE_BYTES, resources.sizes().bulkChunk());
-        Supplier<ChangedRows.Filled> job = () -> new ChangedRows(view, call, replica::dataset, page, pageBytes).fill();
+        Supplier<CompletableFuture<ChangedRows.Filled>> job = () -> {
+            try {
+                return CompletableFuture.completedFuture(
+                        new ChangedRows(view, call, replica::dataset, page, pageBytes).fill());
+            } catch (TarnException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                // A page that meets a swap says nothing against the replica's files, as a failed job would.
+                return CompletableFuture.failedFuture(e);
+            }
+        };
         return outbound.run(
                         Budget.Use.PUSH,
                         dataset.getId(),
                         PATIENCE_MS,
-                        () -> replica.jobs().use(replica.activity(), resources.slowWork(), job),
+                        () -> replica.jobs()
+                                .use(replica.activity(), resources.slowWork(), job)
+                                .thenCompose(Function.identity()),
                         ChangedRows.Filled::costBytes)
                 .thenApply(ChangedRows.Filled::page)
                 .thenApply(filled -> {
