@@ -1,6 +1,6 @@
 # A push beside the real stream
 
-**The cure is not in the product yet.** It is two settings, in `trials/log-threads.patch`, which came too late for a run of the log's fault tests.
+A log node now has more threads, which doubled the push. The saves beside it still miss their target. [Steering by their delay](#steering-by-the-streams-rounds) came close, but lost on a narrow link, and is not in the product.
 
 ## The problem
 
@@ -11,7 +11,7 @@ The targets are 100 MB/s in every run with saves under 0.7 s at p99, and a refil
 
 ## What was measured
 
-Six runs on a quiet 32-core virtual machine, with four cores for each log node and the leader's files on the disk. `trials/busy-log-variants.patch` has the switches, and a sampler of the leader's threads.
+Six runs on a quiet 32-core virtual machine, with four cores for each log node and the leader's files on the disk. `trials/busy-log-variants.patch` at commit `583942b1` has the switches, and a sampler of the leader's threads.
 
 | Variant | Push, MB/s | Save p50 / p99 beside it, ms | Alone | Leader's cores, alone and beside it | Its two busiest threads |
 |---|--:|--:|--:|--:|--:|
@@ -34,10 +34,49 @@ The stream alone takes 2.2 cores here, about 0.3 of them for the compiler. The s
 **The refill has no figure.** Each run reached its time limit of 118 s during the refill, with the rate's limit lifted. The trace shows `LiveDelay` falling to one connection in most runs as the copies came into sync, and taking up to 25 s to regain 16.
 So the product's limit is unchanged. When the node was killed, saves took 3 to 4.5 s at p99.
 
+## Steering by the streams' rounds
+
+`trials/steer-by-rounds.patch` has the design with its tests, and `trials/busy-log-variants.patch` the switches and traces that go on top of it.
+
+A **round** is the time from one answer of a stream's fetcher to its next, with the append and the sync. A client has one request under way to each node, so a save waits for two to four rounds: one of 88 ms gives saves of 285 ms at the median.
+The patch compares the mean round with what the same leader gave without a push. Above 40 ms more it takes a step down a ladder of 16, 12, 8, 6, 4, 3, 2 and 1 connections. A refill may take 40 MB/s for each connection allowed, and at least its old rate.
+
+| Not built | Why |
+|---|---|
+| Permits or a byte rate for a push's fetchers | Sixteen fetchers that take turns each fall 5 s behind, and so out of sync |
+| The leader delays a push's appends by its saves' delay | It knows that delay exactly, and no follower would fall behind. But it can't tell a push's harm from any other without the same guess at what is usual. It is the design to try if this one can't be mended |
+| Larger TLS writes | Kafka writes each record of 16 KB by itself, and reads files 32 KB at a time. A wrapped engine could only halve the writes, for perhaps 0.2 cores |
+
+Three pushes of 2 GB in turn, in one cluster on a quiet 32-core virtual machine. The stream alone had saves of 285 ms at p50 and 375 to 590 at p99, on 1.7 of the leader's cores.
+
+| | Push, MB/s | Save p50 / p99, ms | The farthest follower's mean round, median / p90 of the half seconds | Leader's cores |
+|---|--:|--:|--:|--:|
+| Steered | 112 | 339 / 712 | 97 / 123 ms | 3.2 |
+| Sixteen connections, as the product had in its one run | 163 | 519 / 1,185 | 129 / 179 | 3.3 |
+| Steered | 102 | 349 / 830 | 96 / 133 | 2.9 |
+
+So it meets the rate, and misses 0.7 s by 2 and 19%. The pushes lasted under 20 s, and took 6 s to get going, which flatters the p99 and hurts the rate. In the full steps of 2 s, p99 was 0.5 to 0.96 s.
+Beside the unsteered push the network threads took 2.2 cores, over half of that in the kernel, which here also feeds the simulated links. An earlier run was void, as the host withheld 1,247 CPU-seconds. It ranked the two the same way.
+
+**It lost on a narrow link.** `tarn bench bulk --only push --link-mbit 250 --push-mb 400 --partitions 48`, on five shared cores, one run each:
+
+| Rule | Push, MB/s | Save p50 / p99, ms |
+|---|--:|--:|
+| **The product's** | 9.0 | 830 / **2,213** |
+| The first draft, which took a delay that outlasts one connection for the usual | 11.5 | 1,051 / 5,935 |
+| Without that | 11.0 | 1,195 / 7,283 |
+| And with each round weighed by its length, as in the patch | 13.5 | 2,299 / 10,311 |
+
+Both mends were guesses, and neither helped. A trace of the third row showed the followers climbing to 16 connections, and staying there for about ten seconds. Their rounds were *below* the usual, which had been learned while the nodes were cold.
+From there the ladder took 15 s to come down, since most half seconds look well on a link that fills in bursts. The product's rule measures against the quickest round, which a cold start can't raise, and halves at once.
+A write fails after 15 s, so we kept that rule. With the first draft, ten of the 23 classes of `lab/log-faults` were run, and passed.
+
+**The refill still has no figure.** With the patch the wiped follower was allowed 640 MB/s, and its rounds were no later than usual. It was not ready after at least 45 s, when the run's time ended, with about 10 GB to copy. So it made
+under about 250 MB/s, or something else held its readiness back. The leader's network threads took only 0.4 cores more than without a refill, so the limit is neither that rate nor those threads. When the node was killed, saves took 3.9 s at p99.
+
 ## Next steps
 
-1. Apply that patch, and run `lab/log-faults`.
-2. `LiveDelay` allows a quarter of the fetches to be 150 ms late, which is far too much for a p99 of 0.7 s. Steer the push's bytes, and not only its connections, by the saves' own delay.
-3. Double the hold only for a cut that follows a widening, and judge no answer that was asked for before the last cut.
-4. Measure the refill, with a limit of 200 s for the run. If `LiveDelay` protects the saves, delete `CatchUp`'s rate.
-5. Profile the stream's 2.2 cores, and the spans' one.
+1. In the patch, hold the usual round to at most 50 ms over the quickest, and halve at a delay that the product's rule would halve at. Try the narrow link first.
+2. Find what limits a refill. `BusyLog` prints its steps only when it has ended, so give the run 300 s.
+3. A cold log can't take the real stream: in the first 10 s saves took 3 to 7 s, while the compiler had a core.
+4. Profile the spans' core.

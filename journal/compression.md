@@ -178,3 +178,20 @@ One run each, in turn, on a quiet 32-core virtual machine. The host took 0.2 to 
 So the old default cost a read 1.5 ms, and the new one costs 0.8. Fewer bytes to receive and decrypt give back about half of what unpacking takes. This link is loopback, which flatters the plain values:
 on a client's link of 10 Gbit/s, 1.5 MB take 1.2 ms, and 270 KB take 0.2. By that arithmetic compression is level there, and ahead on any slower link.
 
+### From the disk
+
+`tarn bench dense --tls --gigabytes 2 --steps updates`, with the same patch for reads of 100 keys. One server of four cores answers all 100, at 39,000 keys a second beside 3,000 updates. Both ran once, side by side on one quiet machine and its one disk.
+
+| `--values` | From the disk | The server's µs a key | Of those, network threads | The stream's | The clients' | p50 | p99 of each window |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `plain_features` | 43% | 27.0 | 18.0 | 4.9 | 28.3 | 4.7 ms | 10.3, 9.7 |
+| `features`, level 9 | 23% | 24.7 | 8.4 | 11.6 | 45.2 | 5.6 ms | 13.2, 13.0 |
+
+The clients' figure includes the writer's packing, about 4 µs a key. Neither row holds 5 ms, since one thread at each end handles a whole read, and reads come at random. So this compares the two, and is not the main job's tail.
+
+### The default stays on
+
+Compression costs a read of 100 values 0.8 to 0.9 ms at the median over loopback, from memory or from the disk. It halves a server's CPU for reads and its disk reads, and leaves a sixth of a base's bytes.
+The main job counts the server's cores, and with reads of 1 to 20 keys the delay should be about 0.1 ms. An application that reads 100 large values within 5 ms over a fast link can push without compression, or take the values on several threads, since each is unpacked when it is taken.
+
+**The stream now takes back most of the server's gain** at this mix: each put costs 140 µs to leave its span and be checked. Keeping the leader's packed form, or checking without a second unpacking, is the next step.

@@ -173,6 +173,20 @@ One run each, on shared cores.
 | 22 million keys, and a `verify` under a limit of 2,048 MiB | 5.4 ms | 59 ms | 1,881 MiB before it, and 1,898 in it |
 | A restart during a push of 4.5 GB | 0.2 ms | 26 ms | It served after 3.2 s, and had read 86 MB |
 
+## With TLS
+
+`tarn bench dense --tls --gigabytes 4 --steps push`, once each, on a quiet 32-core virtual machine. The server has four cores, and takes 3,000 updates a second and a push of 100 MB/s, with its swap and a retirement. No request failed, and no answer was wrong.
+
+| Values | Keys/s | From the disk | Server's µs a key | Clients' | p99 of each window, ms |
+|---|--:|--:|--:|--:|---|
+| Random | 80,000 | 42% | 29.1 | 29.6 | 3.4, 3.5, 3.3, 3.2, 2.8, 2.7 |
+| `--values features --rates 120000` | 120,000 | 21% | 20.2 | 65.9 | **8.1**, **7.3**, **5.0**, 4.8, 3.9, 3.6 |
+
+The first holds its target, and the second misses it in three windows. There the server used 2.4 of its four cores. The generator used 7.9 of its 14, for unpacking and for packing the push at level 9, and sent 1% of its reads over 2 ms late.
+Its rate had also just tripled, after a warm-up at 40,000. So the server is not shown to be the limit, and nor is it cleared: it made 19.5 GB of garbage, against 9.5 with random values, and paused 113 times for 281 ms in all.
+
 ## Next
 
-`tarn bench dense` now takes `--tls` and `--values features`, and its `many_keys` step streams into 150 partitions. Neither the tail with those options nor the start with 40 million keys has been measured at full size.
+- **30 GB a version has not been run.** With random values it needs 90 GB of disk, and the quiet machine had 80. With `features` it fits, and takes about nine minutes.
+- **The start with 40 million streamed keys is still not measured.** On five shared cores, `--steps many_keys` had not streamed them after seven minutes. By reading, a start loads saved hints for seven eighths of each store, and scans the rest.
+- Give the push of that benchmark cores of its own, and warm up at the step's rate.

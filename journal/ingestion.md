@@ -145,3 +145,18 @@ that a virtual machine's host must first back memory that the guest has not used
 was not tested. A profiler inside the JVM showed under a third of it, and missed a third of the servers' time, which misled
 us for some time. Without any zeroing the cost would be 2.9 ns a byte, and twice Valkey at 256 B needs 1.6. What is left to try:
 pooled receive buffers, `sendfile` between peers, and a heap that doesn't shrink between pushes.
+
+## The rate of `tarn ingest`
+
+The target is 150,000 small JSON messages a second on four cores. `trials/ingest-rate.sh` fed 2 million from four partitions into one region, with the cluster on two shared cores and the feed on four, one of them the same. Start-up, which took 6 s, is left out. One run each, the first on a colder cluster.
+
+| Messages in a batch | A second | The process's µs of CPU a message |
+|---|--:|--:|
+| 10,000 | 62,000 | 16 |
+| 100,000 | 86,000 | 18 |
+
+A feed reads nothing while it announces a batch and waits for its save, so a larger batch shares those waits. Across regions that should matter more, but it wasn't measured. A fixed large batch could outlast the consumer's five minutes
+under a write quota, and then be sent again for ever. So `BatchLimit` doubles it up to 80,000 while saves take under 2 s. That form was tested, and not timed.
+
+**One thread stands in the way.** It has 72% of the samples, and no hot spot: decoding 41% of its time, encoding and queueing the writes 23%, the check for moved keys 9%, polling 9% and marks 5%. Decoding depends on what earlier
+messages showed of keys and schemas, so it can't simply be spread over threads. Several processes share a topic's partitions already, so two should reach the target. That was not run either.
