@@ -61,6 +61,7 @@ A follower has one poll for each server that leads any of its partitions. These 
 | **6 ways, one leader for each block** | 4 | 5.8, 5.3 | 1.18, 1.34 |
 
 The target was a fifth more than slices. Six ways cost 18% more beside the stream and 8% more idle, by the means, but one of the two runs cost 24% more. The extra is wake-ups, about 30 a second.
+Four later runs, in the order slices, scattered, scattered, slices, gave 4.5, 5.3, 5.6 and 4.8% beside the stream, and 1.14, 1.15, 1.22 and 1.03% idle. That is 17% and 9% more, so the target is met, by little.
 So the default is six ways, and not the eight that were planned. Each server then leads just two blocks. Polling all leaders on one beat would save more, but would delay every follower, and was not built.
 
 My first rule called a set of partitions a block if it was small for its *leader*. Leads were then joined and parted for ever, which the planner's random tests caught. Handing over one block at a time left

@@ -53,6 +53,8 @@ The rule about donors was kept, since it is shorter than the one that it replace
 
 **It stays open,** as a race, since full cores can still break Fresh.
 A server then has a fifth of a core, and its stream's threads get about a third of that. The rest goes to reads, the loop and the compiler, since threads aren't ranked in a crowded cluster.
-The server that didn't recover is not explained, as the test deletes its logs. Its serving replicas were fresh. My guess is that its spare threads rested so much that another replica never had the newest version, which changes every few seconds there.
-No run of the earlier build shows whether that is new. Next, run `lab/check/run regions --faults budget --keep` on full cores, and ask `tarn status` what that server lacks.
+The server that didn't recover is not explained, as the test deletes its logs. Its cores stayed full, and its serving replicas mostly lagged by 2 to 4 s. It had been away for over 30 s, so its replicas had gone to others.
+My best guess is that it was still getting them back: a strained server is given one at a time, and isn't whole while one is on its way. The last check's slowest recovery took 111 s. Or its spare threads rested so much that it never had the newest version of all.
+By reading, the budgets' quicker growth can't cause it, since it applies only while nothing suffers. The patience with slow leaders could keep a new replica from catching up, but in the servers' simulated rig one served within 1.6 s for every delay tried, with and without that patience.
+No run of the earlier build shows whether this is new. Next, run `lab/check/run regions --faults budget --keep` on full cores, and watch that server's `tarn_server_replicas`. If it keeps rising, the first guess is right.
 A base that is found damaged is still closed at once, and can stop its stream in the same way until a spare thread runs.
