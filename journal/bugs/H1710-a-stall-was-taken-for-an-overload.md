@@ -20,7 +20,23 @@ and each read gets its half of its timeout, until reads as patient have waited i
 | **In place of that limit, a pile that grew gains no priority** | Chosen. 96%, and 94% at worst. Its lowest read then waits in vain, which ends the pile |
 
 **Cost.** If servers become too slow under a steady load, or a crowd of modest clients overloads them from its start, reads are refused at once only after half of their timeout, and wait until then.
-If such an overload ends sooner, its pile can still fail reads at that moment. A surge that coincides with a stall is still refused after 1.5 s.
+A surge that coincides with a stall is still refused after 1.5 s.
+
+**Reads that wait prolong a short overload.** This is how many seconds after a threefold overload the last read failed, with the default timeout, in simulation. Each cell has the range over 4 and 40 clients,
+and over a load of 40 and 80% afterwards. A dash means that none failed at all.
+
+| The overload lasts | 1 s | 2 s | 3 s | 4 s | 5.3 s | 7 s |
+|---|---|---|---|---|---|---|
+| A surge, before | – to 7.4 | 0.5–1.4 | 0.4–1.3 | 0.4–1.2 | 0.4–1.7 | 0.5–1.4 |
+| Now | 1.3–6.5 | 0.5–4.4 | 0.4–3.2 | 0.4–2.5 | 0.4–1.3 | 0.5–1.4 |
+| From the clients' start, before | – to 12 | 0.6–2.0 | 0.4–1.0 | 0.3–1.2 | 0.4–1.1 | 0.5–1.2 |
+| Now | – to 6.1 | 3.4–4.3 | 2.6–3.6 | 1.5–2.9 | 0.5–1.4 | 0.4–1.2 |
+| Slow servers, before | – | – to 9.1 | 0.2–4.0 | 0.2–1.7 | 0.2–1.3 | 0.2–3.0 |
+| Now | – | – to 5.8 | – to 3.5 | 1.6–4.0 | 0.7–1.7 | 0.3–2.1 |
+
+So the limit of 2 s never held for an overload that ended before its pile was refused. That was one of under 1.5 s, and is now one of under 5, unless clients are busy enough to see a surge. In all these runs the last read failed
+within 8.1 s of the onset, or 2.1 s of the end. [A trial](../trials/draining-pile.patch) let a shrinking pile fail only its own reads. It failed fewer, but for up to 11 s, since the pile then stays.
+The next idea is to let new reads pass a pile. A client alone can't know within 1.5 s whether waiting will pay.
 
 **Tests.** In `OverloadTest`, with the servers' real queue in simulated time. Before the fix they failed like this:
 
