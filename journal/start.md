@@ -61,7 +61,7 @@ Single starts differ by 0.3 s, so none of these is shown to be better.
 |---|---|---|
 | As it was | 1.25, 1.5, 1.0, 1.5 | |
 | The cutoff follows every change of the pace | 1.0, 1.0, 1.25, 1.0 | Dropped. Refusals slow the pace, so it fed on itself, and `OverloadTest` fell to 89% answered |
-| **It follows only a pace that quickens while the line is empty** | 1.25 and 1.5, in two starts at 5,000 with 100 connections | Chosen. `GetQueueTest` shows it gone within 0.6 s, where 1.7 halvings were left. **On real processes it showed no clear gain** |
+| **It follows only a pace that quickens while the line is empty** | 1.5, in one start at 5,000, with 100 connections in place of 30 | Chosen. `GetQueueTest` shows it gone within 0.6 s, where 1.7 halvings were left. **On real processes it showed no clear gain** |
 | Rehearse freely while the replicas open | 0.25 four times, but the port opened up to 1.5 s later | No gain in all |
 | [Rehearse one round before listening](trials/rehearse-before-listening.patch) | 0.25 to 2, and about 0.4 s later | No gain shown |
 

@@ -53,3 +53,7 @@ Each row is one run of the full `hot-prefix` on six cores of a busy machine, and
 
 The pause was a wrong guess at this cause. It is kept, since it is real for two datasets in one client: as a surge began, a quiet read took 85 ms in simulation, and now takes 6
 (`OverloadTest.aQuietDatasetIsNotPausedForTheLateCallsOfALoudOneInTheSameClient`). A loud *dataset* still shares its lane with the client's others.
+
+## The quiet dataset, measured again
+
+Its p99 was [5.6 ms beside a first overload and 3.9 beside a second](../queue.md#measured-again), in one run, and 7.4 and 7.5 with TLS and 15 KB. No quiet read failed. The bug stays open for those misses.

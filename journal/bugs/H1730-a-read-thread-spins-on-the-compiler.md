@@ -5,7 +5,8 @@
 **Wrong guesses.** A stalled generator; a lock that a spare thread held; the end of the rehearsal; a class whose loading threw much code away; the rests for the compiler.
 
 **Cause.** A sampler showed the read thread at 100% in user mode, and the optimising compiler at nothing. `perf` put it in `SharedRuntime::handle_wrong_method` and `reresolve_call_site`, and one thread dump had two read threads at the same call.
-So callers find a method's old code closed, look the method up, get the same code, and try again. That the compiler has been stopped between closing the old code and installing the new is inferred: the JDK's source was not read.
+So callers find a method's old code closed, look the method up, get the same code, and try again. That the compiler was stopped just there is inferred. In older JDKs' `nmethod.cpp` it patches the old entry first and changes the state later; JDK 25's own source was not read.
+[JDK-8358821](https://github.com/openjdk/jdk/pull/25764) replaces that patching, so try again without the cure on a JDK that has it.
 The compiler has the idle rank, with a weight of 3 against 1,024. After a slice of 3.5 ms it is next due in 1.2 s, unless the read thread sleeps, and that now never does.
 
 | Option | Verdict |

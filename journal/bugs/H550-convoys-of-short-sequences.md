@@ -16,3 +16,5 @@ Taking them only behind a batch that still waits left a wait of 10.2 s.
 
 **Still open.** [The last check](../last-check-0.5.0.md) didn't see it on the first seed, but did on 77122: 8 calls were refused about 6 s into the traffic, on full cores. So convoys were not the only cause.
 `HeavyBugsIT.soDoTheyAsTrafficBegins` makes that run, and is expected to fail. It has not been run in that form. H1386 breaks the same promise, so it can fail both of H550's cases.
+
+The server's queue of gets plays no part in it: these are writes, which go to the log. That test needs eight cores, and has still not been run.
