@@ -36,7 +36,7 @@ and over a load of 40 and 80% afterwards. A dash means that none failed at all.
 
 So the limit of 2 s never held for an overload that ended before its pile was refused. That was one of under 1.5 s, and is now one of under 5, unless clients are busy enough to see a surge. In all these runs the last read failed
 within 8.1 s of the onset, or 2.1 s of the end. [A trial](../trials/draining-pile.patch) let a shrinking pile fail only its own reads. It failed fewer, but for up to 11 s, since the pile then stays.
-The next idea is to let new reads pass a pile. A client alone can't know within 1.5 s whether waiting will pay.
+Giving the pile the lowest priority as well, so that new reads pass it, brought that to 8 s. A client alone can't know within 1.5 s whether waiting will pay.
 
 **Tests.** In `OverloadTest`, with the servers' real queue in simulated time. Before the fix they failed like this:
 
