@@ -19,7 +19,9 @@ class RankingSchedulesTest {
 
     @Test
     void everyListKeptVersionAndChangeIsTheOracles() {
-        run(400, simulation -> new LifecycleUser(simulation, done, 4, !simulation.world.oneIn(4)).run());
+        run(400, simulation -> new LifecycleUser(simulation, done).run());
+        run(2_000, simulation -> new LifecycleUser(simulation, done, 1).run());
+        run(500, simulation -> new LifecycleUser(simulation, done, 4, true).run());
         run(2_000, simulation -> new LifecycleUser(simulation, done, 1, true).run());
         run(
                 300,
