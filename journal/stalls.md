@@ -8,7 +8,32 @@ trace the slow reads, cut the other threads, and search the shapes in which wake
 Unless a section says otherwise, figures are from `bench ladder --one-region` on five cores of a crowded virtual machine with AMD EPYC cores and Linux 7.3. The same build's read thread took from 34 to 58 µs a key there,
 depending on the minute. So variants took turns inside one server. [`trials/stalls`](trials/stalls/README.md) has the tools.
 
-The whole server is still being measured beside Valkey.
+## Beside Valkey
+
+`bench peers --quick` ran three times on one virtual machine of 32 cores, with the two shapes side by side on 16 cores each. The build was 389e5d47, which has this entry's changes and lacks the cure of H1730.
+[`docs/fan-out.csv`](../docs/fan-out.csv) has up to the last 19 trials of each search, with decimals cut off, and a failed read as 60,000 ms. Rates are thousand keys a second.
+
+| Shape | Run | Tarn held; failed | Valkey held; failed | Ratio | p99.9 at half the peak: Tarn; Valkey |
+|---|--:|---|---|--:|---|
+| `fan-out-1x15KB` | 1 | **None; 9.9** | 13.0; | Under 0.76 | |
+| | **2** | **14.6**; 15.6 | **13.7**; 14.5 | **1.07** | **1.5**; 1.4 ms |
+| | 3 | None; 17.2 | None; 14.2 | | |
+| `fan-out-2x15KB` | 1 | **None; 13.6** | 16.2; 16.3 | Under 0.84 | |
+| | **2** | **26.6**; 28.2 | **18.9**; 19.9 | **1.41** | **3.1**; 2.4 ms |
+| | 3 | None; 26.6 | None; 18.7 | | |
+
+**The target of 1.5 is missed on both shapes, and only run 2 ended.** Its p99.9 met 2 ms with one key a message, and missed it with two. The host withheld 2 CPU-seconds from that run, and 159 and 187 from the others.
+In run 3 it took up to 16% of the cores, and the searches ended with nothing held. The old build did not run, so the gain of this entry's changes in held rate is not measured.
+
+**Run 1 is a real failure of Tarn's, and is not explained by stolen time.** Its p99 stayed at 6 to 9 ms all the way down to a core that was 60% busy, in trials with nothing stolen. We ended it after 450 s. The likely cause, which is **not verified**:
+
+- The machine was new, so the host had yet to supply most of its pages. [That costs 2.9 µs a KB](push-cost.md).
+- A base is written in whole huge pages, and the kernel zeroes one without yielding. That is 6 ms, twelve times a second, which no rank or alarm can interrupt.
+- A push avoids new pages by overwriting a retired base's files. But Valkey's search had ended, so Tarn's trials followed each other before those files could be wiped.
+
+If so, any server too large for spare files has these stalls on such a virtual machine. To test it, run `holes.py` on a new machine with spares turned off. Small pages would cure it, at a price in look-ups.
+
+The shapes `-polling` and `-mtu1500` **still have no held rate,** and `main-job-tls` was not run. Their CPU at fixed rates is below.
 
 ## Our benchmark had handicapped Valkey
 
@@ -38,7 +63,9 @@ So [the alarm](core-alarm.md) bounds the lower ranks, and **the young collection
 **A scrape of `/metrics` was the worst stall, and no benchmark has one.** It takes 20 ms of CPU with a new TLS connection, and its threads had the reads' rank. Four scrapes at 15,000 keys a second made 14 spells of 2 to 8 ms.
 `Scheduling.rankByName` now lowers them, and the JVM's housekeeping threads. Four scrapes at 12,000 then made none over 2 ms. A list of threads to lower is safer than a list to spare, since a thread can't rise again.
 
-**Trials near the peak don't fail by stalls.** Their slow reads came in spells of 0.1 to 4 s with the core full, no gap over 4 ms between replies, and every function dearer: the kernel by 1.3 times, and TLS and Java by up to 1.9.
+Two trials at moderate load had a p99.9 of about 80 ms that we did not trace. H1730, which was found later, would explain them.
+
+**On this machine, trials near the peak don't fail by stalls.** Their slow reads came in spells of 0.1 to 4 s with the core full, no gap over 4 ms between replies, and every function dearer: the kernel by 1.3 times, and TLS and Java by up to 1.9.
 Valkey's failure in a trial at 16,000 looked the same. Our guess is a busy sibling thread on the host, which a core that never sleeps can't leave. So a rate holds if the whole process's CPU fits in the host's slowest seconds.
 The push, which must end in time, counts too.
 
@@ -107,4 +134,4 @@ They take a tenth of the core through a push, whatever the rate of reads, and a 
 ## What is left
 
 Over loopback with sleeping clients, C itself does 1.42 times Valkey with no feed and no push, so the target of 1.5 is out of reach there. An own loop and record layer would give Tarn about 15%, and halving the other threads 5%.
-The next step is a pair of machines with real cards, since about a third of the present cost is this virtual machine's interrupts.
+First explain run 1. The next step after that is a pair of machines with real cards, since about a third of the present cost is this virtual machine's interrupts.

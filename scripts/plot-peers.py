@@ -1,63 +1,55 @@
 #!/usr/bin/env python3
-"""Draws the rates that Tarn and Valkey held and failed: plot-peers.py RUNS.jsonl >PLOT.svg.
+"""Draws the rates that Tarn and Valkey held and failed: plot-peers.py docs/fan-out.csv >docs/fan-out.svg.
 
-Each line of the file is the output of one `tarn bench peers --json`. Each shape gets a row for either store, and each run a pair of marks.
+The file has a row for each trial that `tarn bench peers` reported. Each shape and store gets a band, with a line for each run.
+Void trials are left out, since they say nothing of the store.
 """
 
-import json
+import csv
 import math
 import sys
-from collections import defaultdict
-from pathlib import Path
 
-WIDTH, LEFT, RIGHT, TOP, ROW = 680, 210, 650, 34, 34
-HELD = '<circle cx="{x:.1f}" cy="{y}" r="4.5" fill="#1a5fb4"/>'
-FAILED = '<circle cx="{x:.1f}" cy="{y}" r="4" fill="none" stroke="#b3261e" stroke-width="1.5"/>'
-
-
-def read_rows(path: Path) -> dict[str, list[tuple[float, float]]]:
-    """By label, each run's highest rate that held and lowest that failed, in thousands."""
-    rows = defaultdict(list)
-    for line in path.read_text().splitlines():
-        for shape in json.loads(line)["shapes"]:
-            for store in ("tarn", "valkey"):
-                label = f"{shape['name']}, {store.title()}"
-                rows[label].append((shape[store] / 1000, shape[f"{store}_failed"] / 1000))
-    return rows
+WIDTH, LEFT, RIGHT, TOP, LINE, GAP, TICK = 700, 240, 680, 32, 13, 14, 5
+MARKS = {
+    "held": '<circle cx="{x:.1f}" cy="{y}" r="5.5" fill="#1a5fb4"/>',
+    "failed": '<circle cx="{x:.1f}" cy="{y}" r="3.5" fill="none" stroke="#b3261e" stroke-width="1.3"/>',
+}
 
 
-def text(x: float, y: float, words: str, anchor: str = "middle") -> str:
-    return f'<text x="{x:.1f}" y="{y}" text-anchor="{anchor}">{words}</text>'
+def text(x: float, y: float, words: str, anchor: str = "middle", size: int = 13) -> str:
+    return f'<text x="{x:.1f}" y="{y}" text-anchor="{anchor}" font-size="{size}">{words}</text>'
 
 
-def draw(rows: dict[str, list[tuple[float, float]]]) -> list[str]:
-    most = max(max(run) for runs in rows.values() for run in runs)
-    step = 10 ** math.floor(math.log10(most / 2))
-    step *= 5 if most / step > 10 else 1
-    end = math.ceil(most / step) * step
-    bottom = TOP + ROW * len(rows)
+def draw(trials: list[dict[str, str]]) -> list[str]:
+    bands = sorted({(trial["shape"], trial["store"]) for trial in trials})
+    runs = sorted({trial["run"] for trial in trials})
+    end = TICK * math.ceil(max(float(trial["thousand_keys_per_second"]) for trial in trials) / TICK)
+    bottom = TOP + len(bands) * (LINE * len(runs) + GAP)
 
-    def place(rate: float) -> float:
-        return LEFT + (RIGHT - LEFT) * rate / float(end)
+    def x_of(rate: float) -> float:
+        return LEFT + (RIGHT - LEFT) * rate / end
+
+    def y_of(band: int, run: int) -> int:
+        return TOP + GAP + band * (LINE * len(runs) + GAP) + run * LINE
 
     parts = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{bottom + 48}" font-family="sans-serif" font-size="13">',
+        f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{bottom + 48}" font-family="sans-serif">',
         '<rect width="100%" height="100%" fill="white"/>',
-        HELD.format(x=LEFT + 6, y=14) + text(LEFT + 16, 18, "Held p99 under 5 ms", "start"),
-        FAILED.format(x=LEFT + 180, y=14) + text(LEFT + 190, 18, "Failed", "start"),
+        MARKS["held"].format(x=LEFT + 6, y=14) + text(LEFT + 18, 18, "Held p99 under 5 ms", "start"),
+        MARKS["failed"].format(x=LEFT + 190, y=14) + text(LEFT + 200, 18, "Failed", "start"),
         text((LEFT + RIGHT) / 2, bottom + 40, "Thousand keys a second per server core"),
     ]
-    for tick in range(0, end + 1, step):
-        parts.append(f'<path d="M{place(tick):.1f} {TOP}V{bottom}" stroke="#ddd"/>')
-        parts.append(text(place(tick), bottom + 17, f"{tick:,}"))
-    for row, (label, runs) in enumerate(rows.items()):
-        middle = TOP + ROW * row + ROW // 2
-        parts.append(text(LEFT - 10, middle + 4, label, "end"))
-        for run, (held, failed) in enumerate(runs):
-            y = middle + 9 * run - 9 * (len(runs) - 1) // 2
-            parts.append(HELD.format(x=place(held), y=y) + FAILED.format(x=place(failed), y=y))
+    for tick in range(0, end + 1, TICK):
+        parts.append(f'<path d="M{x_of(tick):.1f} {TOP}V{bottom}" stroke="#ddd"/>' + text(x_of(tick), bottom + 17, str(tick)))
+    for band, (shape, store) in enumerate(bands):
+        parts.append(text(LEFT - 50, y_of(band, len(runs) // 2) + 4, f"{shape}, {store}", "end"))
+        parts += [text(LEFT - 8, y_of(band, line) + 3, f"Run {run}", "end", 10) for line, run in enumerate(runs)]
+    for trial in trials:
+        y = y_of(bands.index((trial["shape"], trial["store"])), runs.index(trial["run"]))
+        parts.append(MARKS[trial["verdict"]].format(x=x_of(float(trial["thousand_keys_per_second"])), y=y))
     return [*parts, "</svg>"]
 
 
 if __name__ == "__main__":
-    print("\n".join(draw(read_rows(Path(sys.argv[1])))))
+    with open(sys.argv[1], newline="") as file:
+        print("\n".join(draw([trial for trial in csv.DictReader(file) if trial["verdict"] in MARKS])))
