@@ -25,7 +25,7 @@ depending on the minute. So variants took turns inside one server. [`trials/stal
 **The target of 1.5 is missed on both shapes, and only run 2 ended.** Its p99.9 met 2 ms with one key a message, and missed it with two. The host withheld 2 CPU-seconds from that run, and 159 and 187 from the others.
 In run 3 it took up to 16% of the cores, and the searches ended with nothing held. The old build did not run, so the gain of this entry's changes in held rate is not measured.
 
-**Run 1 is a real failure of Tarn's, and is not explained by stolen time.** Its p99 stayed at 6 to 9 ms all the way down to a core that was 60% busy, in trials with nothing stolen. We ended it after 450 s. The likely cause, which is **not verified**:
+**Run 1 is a real failure of Tarn's, and is not explained by stolen time.** Its p99 stayed at 6 to 10 ms all the way down to a core that was 60% busy, in trials with nothing stolen. We ended it after 450 s. The likely cause, which is **not verified**:
 
 - The machine was new, so the host had yet to supply most of its pages. [That costs 2.9 µs a KB](push-cost.md).
 - A base is written in whole huge pages, and the kernel zeroes one without yielding. That is 6 ms, twelve times a second, which no rank or alarm can interrupt.
