@@ -14,7 +14,7 @@ The compiler has the idle rank, with a weight of 3 against 1,024. After a slice 
 | The compiler at nice 19 or 10 | Not built. By the same sum the stall would be 240 or 33 ms, and [reads would wait for it](../threads.md) at all times |
 | Raise the compiler's rank for a moment | A process without rights can't |
 | Safepoints at a fixed rate | Not built. They would stop a healthy server too |
-| **A safepoint whenever the read thread has used the core for 2 ms more after its alarm, and has read no get** | Chosen. All Java threads then sleep, so the compiler runs. `CoreAlarm` already noticed that silence, and now also watches a thread that isn't busy |
+| **A safepoint whenever the read thread has worked on after its alarm, and has read no get** | Chosen. All Java threads then sleep, so the compiler runs. `CoreAlarm` already noticed that silence, and now also watches a thread that isn't busy |
 
 **Measured** with [a plain sender](../trials/DirectGets.java), at 5,000 gets of 3 keys a second, for the first 14 s of a server. `-XX:-Inline` makes the fault common, as more methods are replaced. Both builds ran side by side, and changed cores half-way.
 
@@ -27,6 +27,9 @@ Without that flag, at 4,000 gets of 100 keys, four starts each showed nothing: o
 
 **Not all is cured.** That one start is unexplained. Safepoints also came in runs of up to 130 ms, so one doesn't always end a spin, or the thread was slow for another reason. A start forced 44 to 141 of them, most under 2 ms and the longest 10.
 Their number in a warm server, and at an overload, was not counted. A spin that begins after 20 ms without a get is not noticed, nor is one of the stream's threads.
+
+**The first rule was too eager.** It took 0.5 ms of work within 2 ms for a spin, and the figures above are its own. Where four servers share a core, an ordinary turn meets that, and a safepoint has to wait for idle-ranked threads behind the other servers' reads.
+In the next full run of the tests, `FullOverloadIT`'s quiet dataset had a p99 of 909 ms, where 33 is on record. That this was the cause is reasoned, as no safepoints were logged. The rule is now 10 ms of the thread's own time. **The eight starts have not been repeated with it.**
 
 **Tests.** `CoreAlarmTest` checks the rule, and can't make a JVM spin. Its case of a calm thread demanded that no alarm is set, and now that it is set at most 110 times a second and never rings.
 

@@ -43,7 +43,8 @@ final class CoreAlarm {
     /** A thread that isn't busy sets the alarm so many times as far ahead, only against a spin. */
     private static final int CALM_FACTOR = 10;
 
-    private static final long SPIN_NANOS = 2_000_000;
+    /** Of the thread's own time, and far more than a turn takes. On a shared core a needless safepoint can last a second. */
+    private static final long SPIN_NANOS = 10_000_000;
 
     /** How a thread is woken later. */
     interface Timer {
@@ -81,13 +82,18 @@ final class CoreAlarm {
      * compiler, and so leaves it the core.
      */
     static void endSpin(BooleanSupplier silent, LongSupplier cpuNanos, Runnable safepoint) {
-        while (silent.getAsBoolean()) {
-            long beforeNanos = cpuNanos.getAsLong();
-            LockSupport.parkNanos(SPIN_NANOS);
-            if (cpuNanos.getAsLong() - beforeNanos < SPIN_NANOS / 4 || !silent.getAsBoolean()) {
+        long usedNanos = cpuNanos.getAsLong();
+        for (long fromNanos = usedNanos; silent.getAsBoolean(); ) {
+            if (usedNanos - fromNanos >= SPIN_NANOS) {
+                safepoint.run();
+                fromNanos = usedNanos;
+            }
+            LockSupport.parkNanos(ALARM_NANOS);
+            long beforeNanos = usedNanos;
+            usedNanos = cpuNanos.getAsLong();
+            if (usedNanos == beforeNanos) {
                 return;
             }
-            safepoint.run();
         }
     }
 

@@ -56,9 +56,16 @@ class CoreAlarmTest {
     }
 
     @Test
+    void aTurnThatIsDrawnOutOnASharedCoreStopsNobody() {
+        AtomicInteger safepoints = new AtomicInteger();
+        CoreAlarm.endSpin(() -> nowNanos < 8_000_000, () -> nowNanos += 600_000, safepoints::incrementAndGet);
+        assertThat(safepoints).hasValue(0);
+    }
+
+    @Test
     void anIdleThreadIsLeftAlone() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> true, () -> nowNanos += 100_000, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(() -> true, () -> 0, safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(0);
     }
 
