@@ -38,6 +38,10 @@ So the limit of 2 s never held for an overload that ended before its pile was re
 within 8.1 s of the onset, or 2.1 s of the end. [A trial](../trials/draining-pile.patch) let a shrinking pile fail only its own reads. It failed fewer, but for up to 11 s, since the pile then stays.
 Giving the pile the lowest priority as well, so that new reads pass it, brought that to 8 s. A client alone can't know within 1.5 s whether waiting will pay.
 
+**A second step.** `FullOverloadIT` then failed 753 reads from 5 s after its overload, which is 0.18 s of them. The likely cause, not proven, is a pile that expired just then and had new reads refused.
+Now a read that comes after demand has fallen below a quarter of the best always gets its full patience, and a surge is 1.2 times the best in place of 1.5. The table is from before that. Its worst case is now 7.8 s, and the rest is about the same.
+With half in place of a quarter, piles stayed, and reads failed for up to 10 s. `ManyClientsTest.thePileThatAnOverloadLeavesFailsNoLaterRead` failed 87, 16 and 153 reads before.
+
 **Tests.** In `OverloadTest`, with the servers' real queue in simulated time. Before the fix they failed like this:
 
 | Test | Before |

@@ -144,6 +144,22 @@ class ManyClientsTest {
         assertThat(after.failed()).hasValue(0);
     }
 
+    /** The overload is as old as the clients, so it is no surge, and its reads wait until after its end. */
+    @ParameterizedTest(name = "{0} clients, for {1} s")
+    @CsvSource({"8,3", "8,4.5", "40,3"})
+    void thePileThatAnOverloadLeavesFailsNoLaterRead(int clientCount, double seconds) {
+        start(6, clientCount, 8);
+        options = ReadOptions.DEFAULT;
+        cluster.nodes("").forEach(node -> node.workMsPerGet = 6);
+
+        offer(1500, seconds);
+        offer(100, 1);
+        Period after = offer(100, 8);
+        cluster.loop.runFor(10_000);
+
+        assertThat(after.failed()).hasValue(0);
+    }
+
     @Test
     void halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins() {
         start(6, 300, 8);

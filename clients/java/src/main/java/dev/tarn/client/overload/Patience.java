@@ -18,7 +18,6 @@ public final class Patience {
     private static final int MOST_WAITING = 100_000;
     private static final long LOOK_MS = 500;
     private static final double GROWTH = 1.2;
-    private static final double SURGE = 1.5;
     /** So many reads more in a look may be chance. */
     private static final int NOISE = 5;
 
@@ -34,6 +33,9 @@ public final class Patience {
 
     private volatile long uselessMs;
     private volatile long lookedMs;
+    /** Since when demand has been under a quarter of the best. An overload's remains say nothing of reads that came after it. */
+    private volatile long ebbSinceMs = Long.MAX_VALUE;
+
     // The most patient read that has lately been refused.
     private long refusedPatienceMs;
     private long refusedMs;
@@ -51,13 +53,13 @@ public final class Patience {
         waiting.addAndGet(reads);
     }
 
-    /** How long a read with this patience may wait as things stand. */
-    public long limitMs(long patienceMs, long nowMs) {
+    /** How long a read with this patience, which has waited since that time, may wait as things stand. */
+    public long limitMs(long patienceMs, long sinceMs, long nowMs) {
         lookIfDue(nowMs);
         if (waiting.get() > MOST_WAITING) {
             return 0;
         }
-        return patienceMs <= uselessMs ? Math.min(SHORT_MS, patienceMs) : patienceMs;
+        return patienceMs <= uselessMs && sinceMs < ebbSinceMs ? Math.min(SHORT_MS, patienceMs) : patienceMs;
     }
 
     /** Whether the waiting reads are a pile that has kept growing. Neither a burst nor a caller that waits for its answers makes one. */
@@ -93,7 +95,8 @@ public final class Patience {
         youngLooks = best < 1 ? useless.length : Math.max(0, youngLooks - 1);
         best = Math.max(Math.max(best, done), youngLooks > 0 ? Math.min(asked, MODEST) : 0);
         growingLooks = waiting.get() <= asked / 2 ? 0 : growingLooks + (asked > GROWTH * done + 1 ? 1 : 0);
-        boolean surges = asked > SURGE * best + NOISE;
+        ebbSinceMs = asked < best / 4 ? Math.min(ebbSinceMs, nowMs - elapsedMs) : Long.MAX_VALUE;
+        boolean surges = asked > GROWTH * best + NOISE;
         // Once it is known, an overload outlasts a lull.
         if (nowMs - refusedMs > (uselessMs > 0 ? useless.length : 1) * LOOK_MS) {
             refusedPatienceMs = 0;

@@ -164,7 +164,7 @@ final class Recovery {
         // Its prefix may have turned out to be the overload.
         tenant = load.tenantOf(prefix, nowMs);
         tenant.patience.count(1);
-        long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), nowMs);
+        long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), keptBackSinceMs, nowMs);
         if (nowMs >= giveUpAtMs) {
             TarnException refusal =
                     tenant.patience.giveUp(request.dataset(), request.patienceMs(), keptBackSinceMs, nowMs);
