@@ -122,7 +122,7 @@ The second model compared concepts/promises with its text at `583942b1`. The eig
 - Input that loses its end unnoticed had widened from a marked folder, text and Avro to any folder and any file.
 
 One limit is now stated more widely, and could not be restored. The page said that reads fail "for up to 2 s after an overload has ended". The simulations in the entry of bug H1710 show that this never held for a
-short overload: `583942b1` failed reads up to 12 s after one. H1710's fix lowers that worst case to 6.5 s, but overloads of 2 to 4 s now pass the 2 s too. The page says so.
+short overload: `583942b1` failed reads up to 12 s after one. H1710's fix lowers that worst case, but overloads of 2 to 4 s now pass the 2 s too. The page says so.
 
 ## The changelog
 
