@@ -65,3 +65,28 @@ consumers drop their token first. The listener had the same hole when `onSwap` t
 - `ChangesTest` has what a consumer is spared, long snapshots, and restored values that expire. `ChangesIT`, `SearchIndexIT` and Python's tests have the interfaces.
 - **The recorded check** ran once at full size: `features.py nodes --ranking --loss --rate .12 --minutes 4`, on six cores, before W1770's fix. It had eight faults, the accepted loss included. None of 331,931 changed rows, 1,196 whole copies
   and 189 resets was wrong. [lists.md](lists.md) has its verdict. A calm run's record had all 13 plants noticed, a consumer that misses the last changes among them.
+- **Planted faults.** Leaving out the patches' keys, or the expiries, failed the schedules at their first seed. Leaving out the checkpoint's keys failed three cases of `ChangesTest`. **Undoing W1770's fix passed the schedules,**
+  and failed only its two cases in `ChangesTest`, so the schedules seldom have an older token meet a rollback.
+- The independent tester also compared over 650 whole copies of 21 datasets on real processes, and found W1771 (`bugs/`).
+
+## Figures
+
+`trials/change-timings.py` times a whole snapshot of four partitions, in seconds. One region with one server, its log, the gateway and the consumer shared two cores of a busy machine. Each figure is the median of three snapshots in one
+run, and the command ran once. Java unpacks the values but decodes no record, and HTTP leaves the rows unparsed.
+
+| Rows | Java | HTTP | Python | Command |
+|---|--:|--:|--:|--:|
+| 100 of 100 B | 0.023 | 0.035 | 0.024 | 1.9 |
+| A million of 100 B | 2.2 | 6.0 | 16 | 19 |
+| 15,000 of 15 KB | 1.6 | 1.8 | 2.2 | 7.7 |
+
+Through Python, a call that finds nothing takes 0.9 ms, with a token of 108 characters. From a write's save to a waiting call's answer, ten writes took 2 to 85 ms when they came early in the wait, and ten took 106 to 378 ms after an idle time.
+
+## Not done
+
+- **The main job's p99 beside a consumer of 150,000 updates a second is not measured here.** It needs a quiet machine. Run `trials/beside-a-consumer.sh 0 stream` and `trials/beside-a-consumer.sh 6 stream` in turn, and the same with `stream-15KB`.
+  On two cores that script followed 2,000 updates a second without a failure or a needless reset.
+- No test has a consumer over its quota, a row that is too large, a server of 0.5.0, or a merge of patches by name.
+- The recorded check has not run since W1770's fix, and its consumers save their token with their rows.
+- An embedded listener still hears of erasures as a swap, since its rows have no id.
+- An answer has no projection and no Arrow form.

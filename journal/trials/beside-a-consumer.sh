@@ -3,7 +3,7 @@
 set -u
 parts=$1 workload=$2 dir=$(mktemp -d)
 shift 2
-./tarn local up --dir "$dir" --regions 1 --servers 6 >/dev/null 2>&1
+./tarn local up --dir "$dir" --regions 1 --servers "${SERVERS:-6}" --port "${PORT:-26500}" >/dev/null 2>&1
 if ((parts)); then
   java --enable-native-access=ALL-UNNAMED -cp 'build/lib/*' journal/trials/FollowChanges.java "$dir/cluster.toml" "$parts" >"$dir/consumer" 2>/dev/null &
 fi
