@@ -31,7 +31,7 @@ class Consumer:
         answer = self.user.post("changes", part=self.part, wait_ms=wait, **({"from": self.token} if self.token else {}))
         if answer["reset"]:
             counts["reset", self.name, self.user.step] += self.name == "eager"
-            self.rows.clear()
+            self.token, self.rows = None, {}
         if answer["version"] < self.version:
             self.user.bug(f"{self.name} went from version {self.version} to {answer['version']}")
         if answer["version"] != self.version:
