@@ -22,7 +22,7 @@ with One() as c:
     bugs = []
     for kind in ["--patch"], []:
         saved = follow(copy := {}, None)
-        c.push([{"id": "a", "n": 666}, {"id": "c", "n": 666}], *kind)
+        c.push([{"id": "a", "n": 666}, {"id": "c", "n": 666}], "--as-of", c.cut(), *kind)
         time.sleep(2)
         follow(copy, saved)  # Its token is lost.
         c.must("rollback", NAME)

@@ -30,7 +30,8 @@ class Consumer:
         asked = time.time()
         answer = self.user.post("changes", part=self.part, wait_ms=wait, **({"from": self.token} if self.token else {}))
         if answer["reset"]:
-            counts["reset", self.name, self.user.step] += self.name == "eager"
+            if self.name == "eager" and self.token:
+                say(self.user.name, "reset from", self.version, "to", answer["version"], "in", self.user.step)
             self.token, self.rows = None, {}
         if answer["version"] < self.version:
             self.user.bug(f"{self.name} went from version {self.version} to {answer['version']}")

@@ -67,29 +67,28 @@ def put(name, rows):
 def opaque(name):
     run("dataset", "create", name, "--bytes", "--partitions", 1)
     (copy := Copy(name)).expect("empty", {})
-    values = [b"", b"\0", b"\x28\xb5\x2f\xfd", b"\x28\xb5\x2f\xfdabc", b"\x28\xb5\x2f\xfd" * 900, b"ab" * 400_000] + [random.randbytes(900_000) for _ in range(24)]
-    rows = {f"k{i}": {"base64": base64.b64encode(value).decode()} for i, value in enumerate(values)}
+    values = [b"", b"\0", b"\x28\xb5\x2f\xfd", b"\x28\xb5\x2f\xfdabc", b"\x28\xb5\x2f\xfd" * 900, b"ab" * 400_000] + [random.randbytes(900_000) for _ in range(45)]
+    rows = {f"k{i}": base64.b64encode(value).decode() for i, value in enumerate(values)}
     for key, value in rows.items():
         put(name, {key: value})
-    wanted = {key: post(name, "get", keys=[key], session=post(name, "write", writes=[{"key": key, "value": rows[key]}])["session"])["values"][0] for key in rows}
-    copy.expect("bytes", wanted, False)
-    Copy(name).expect("a snapshot of bytes", wanted)
+    copy.expect("bytes", rows, False)
+    Copy(name).expect("a snapshot of bytes", rows)
 
 
 def outgrown(name):
     create(name, "id", "--partitions", 1, items={"type": "array", "items": "string"})
     (copy := Copy(name)).expect("empty", {})
-    items = [base64.b64encode(random.randbytes(600_000)).decode() for _ in range(24)]
+    items = [base64.b64encode(random.randbytes(600_000)).decode() for _ in range(90)]
     for count, item in enumerate(items, 1):
         post(name, "write", writes=[{"key": "big", "append": {"items": [item]}, "keep_last": 100}, {"key": "small", "value": {"items": ["x"]}}])
-        if count in (3, 12, 24):
-            copy.expect(f"a row of {count * .8:.0f} MB", {"big": {"items": items[:count]} if count < 24 else "TOO_LARGE", "small": {"items": ["x"]}}, False)
+        if count in (3, 40, 90):
+            copy.expect(f"a row of {count * .8:.0f} MB", {"big": {"items": items[:count]} if count < 90 else "TOO_LARGE", "small": {"items": ["x"]}}, False)
     put(name, {"big": {"items": []}})
     copy.expect("shrunk again", {"big": {"items": []}, "small": {"items": ["x"]}}, False)
 
 
 def uneven(name):
-    create(name, "id", "--partitions", 3)
+    create(name, "id", "--partitions", 3, "--retire-after", "1s")
     push(name, rows := {f"k{i}": {"n": i} for i in range(60_000)})
     copies = [Copy(name, parts) for parts in (1, 2, 7, 13)]
     for partitions in 6, 24, 0:
@@ -98,17 +97,18 @@ def uneven(name):
         put(name, more := {f"k{random.randrange(70_000)}": {"n": -partitions} for _ in range(500)})
         rows |= more
         if partitions:
-            run("dataset", "grow", name, "--partitions", partitions)
+            setup(until(lambda: not cli.tarn("dataset", "grow", name, "--partitions", partitions).returncode, 120), "no growth")
 
 
 def canary(name):
     create(name, "id", "--partitions", 2)
     push(name, rows := {"a": {"n": 1}, "b": {"n": 1}})
     (copy := Copy(name)).expect("pushed", rows)
-    for options in [], ["--patch"]:
+    for patch in False, True:
+        options = ["--patch", "--as-of", run("cut", name)["cut"]] * patch
         push(name, {"a": {"n": 2}, "c": {"n": 2}}, "--hold", *options)
         run("activate", name, "--canary", "east")
-        copy.expect(f"a canary {options}", rows, False)
+        copy.expect(f"a canary {options[:1]}", rows, False)
         run("abort", name)
         copy.expect("its abort", rows, False)
 
