@@ -1,5 +1,5 @@
 """What the scripts on the cures of 0.6.0 share. Run them from a checkout's root. RUNNING names the folder of a local cluster that is up."""
-import datetime, os, pathlib, re, sys, urllib.request
+import datetime, http.client, os, pathlib, re, ssl, sys, urllib.request
 sys.path[:0] = [str(pathlib.Path("../shared/bugs", folder).resolve()) for folder in ("lib", "restore")]
 from plain import *
 from source import Source, values
@@ -56,6 +56,20 @@ class One(Plain):
     def thaw(self, process):
         process.send_signal(signal.SIGCONT)
         return self.end(process)
+
+
+class Three(One):
+    """Three regions, which may be secure if they are running already."""
+    up = Plain.up
+
+    def gateway(self, region):
+        gateway, security = super().gateway(region), self.dir / "security"
+        if security.exists():
+            gateway.connection = link = http.client.HTTPSConnection(
+                gateway.connection.host, gateway.connection.port, timeout=20, context=ssl.create_default_context(cafile=security / "ca.pem"))
+            login, request = {"Authorization": "Bearer " + (security / "users/admin.password").read_text().strip()}, link.request
+            link.request = lambda method, path, body, headers: request(method, path, body, headers | login)
+        return gateway
 
 
 class Old(One):

@@ -5,7 +5,7 @@ and by get, and compares all with the model. Other threads read wide and at rand
 Usage: lists_and_spans.py SECONDS SEED [FAULT,...]. RUNNING names a local cluster that is up, PROGRAM its `tarn`. PLANT=1 drops writes from the model.
 OPTIONS go to `dataset create`, and STEPS names the steps to draw from. NO_IDS=1 sends no write ids and no additions, so that a short run gets trims.
 UPGRADE=1 takes a cluster of TARN_PREVIOUS_RELEASE, upgrades it node by node before the faults, uses both releases' commands, and then scatters the dataset."""
-import collections, http.client, random, ssl, sys, threading
+import collections, random, sys, threading
 sys.path.insert(0, "journal/trials/bugs")
 from cures_kit import *
 
@@ -201,19 +201,6 @@ def harm(c):
         if how.startswith("wipe"):
             c.wipe(nodes)
         c.run("local", "up", "--dir", c.dir, check=False)
-
-
-class Three(One):
-    up = Plain.up
-
-    def gateway(self, region):
-        gateway, security = super().gateway(region), self.dir / "security"
-        if security.exists():
-            gateway.connection = link = http.client.HTTPSConnection(
-                gateway.connection.host, gateway.connection.port, timeout=20, context=ssl.create_default_context(cafile=security / "ca.pem"))
-            login, request = {"Authorization": "Bearer " + (security / "users/admin.password").read_text().strip()}, link.request
-            link.request = lambda method, path, body, headers: request(method, path, body, headers | login)
-        return gateway
 
 
 with Three() as c:

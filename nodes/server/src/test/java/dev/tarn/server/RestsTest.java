@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.protocol.runtime.ThreadRank;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,7 @@ class RestsTest {
     @EnabledOnOs(OS.LINUX)
     void thisJvmsCompilerIsFound() {
         assertThat(KernelThread.all())
-                .anyMatch(thread -> thread.name().startsWith("C1 Compiler"))
+                .anyMatch(thread -> thread.name().startsWith("C1 Compiler") && thread.dueRank() == ThreadRank.LIVE)
                 .noneMatch(KernelThread::isWaitingSpare);
     }
 }

@@ -64,6 +64,7 @@ class FeedModelIT {
     private final List<Backup> backups = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
     private final ExecutorService jobs = Executors.newCachedThreadPool();
+    private boolean isMadeAnew;
     private Site site;
     private TopicSource topic;
     private List<FileSource> files;
@@ -132,6 +133,7 @@ class FeedModelIT {
         crashSome();
         Backup latest = backUp();
         Backup drawn = backups.get(Math.max(0, backups.size() - 1 - random.nextInt(3)));
+        isMadeAnew |= step == Step.RESTORE_UNDER_ANOTHER_NAME || step == Step.RESTORE_INTO_A_NEW_CLUSTER;
         switch (step) {
             case GROW -> {
                 site.tarn("dataset grow NAME --partitions 4");
@@ -235,7 +237,12 @@ class FeedModelIT {
         // A query that has a new checkpoint, or another dataset's feed of files, can't say so itself.
         for (JsonNode feed : site.tarn("feeds NAME").get("feeds")) {
             if (feed.get("awaited").asBoolean()) {
-                site.tarn("feeds NAME --caught-up " + feed.get("name").asText());
+                String name = feed.get("name").asText();
+                assertThat(name).as("a feed that is still awaited").doesNotStartWith(TopicSource.TOPIC);
+                assertThat(isMadeAnew || feed.get("run").isNull())
+                        .as("whether %s may need to be told that it has caught up", name)
+                        .isTrue();
+                site.tarn("feeds NAME --caught-up " + name);
             }
         }
     }

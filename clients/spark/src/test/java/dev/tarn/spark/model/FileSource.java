@@ -18,6 +18,8 @@ final class FileSource implements Source {
     private final String feed;
     private final List<String> commands = new ArrayList<>();
     private int finished;
+    /** A new run is then refused until all feeds have caught up, which a query may do only after a restore. */
+    private boolean isAfterLoss;
 
     FileSource(Site site, Random random, int firstKey, String feed) {
         this.site = site;
@@ -33,7 +35,10 @@ final class FileSource implements Source {
 
     @Override
     public boolean catchUp() throws IOException {
-        produce(100);
+        if (!isAfterLoss) {
+            produce(100);
+        }
+        isAfterLoss = false;
         for (; finished < commands.size(); finished++) {
             CommandResult result = site.run(commands.get(finished));
             if (!result.stderr().contains("A run that finished needs no retry") && !Source.succeeded(result)) {
@@ -46,6 +51,7 @@ final class FileSource implements Source {
     /** A loss may have taken rows of the last few runs. */
     void repeatLast() {
         finished = Math.max(0, commands.size() - 3);
+        isAfterLoss = true;
     }
 
     @Override

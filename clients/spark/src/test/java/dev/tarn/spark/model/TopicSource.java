@@ -18,7 +18,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** For {@code tarn ingest}. Its Kafka is the log node of another cluster, which no fault reaches. */
 final class TopicSource implements Source, AutoCloseable {
-    private static final String TOPIC = "events";
+    static final String TOPIC = "events";
 
     private final Site site;
     private final Random random;
