@@ -71,6 +71,9 @@ In simulation, two such servers that are three times as slow for 150 ms fail 392
 
 With TLS and 15 KB, one read is 1.5 MB from a single core, and the search for a peak failed at its first step. At 206 reads a second p99 was 4.9 and 5.4 ms in calm, and 7.9 through a kill, with no failed read.
 
+One later run of `clients kill restarts --regions 1` searched for its peak while the host withheld 267 CPU-seconds, and found only 6,000. So it ran at 3,300 reads a second, and says nothing of the target.
+No read failed. p99 was 9.3 ms in calm, 3.9 through the kill and 5.4 through the rolling restart, which took under 80 s. The whole run took 220 s.
+
 ## Left
 
 - **The code did not shrink.** Routing, overload and recovery have 3,685 lines and 108 numeric constants, where 0.5.0 had 3,443 and 95. The cover went from 153 lines to 84 on bit sets, with the same choices.

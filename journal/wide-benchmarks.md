@@ -76,6 +76,15 @@ were 2.1% of the process before and 2.6% after, so it was dropped. Writing at on
 Of the process, the kernel has 37 to 42% and BoringSSL 16%, as C has them. The rest has no large part: the copy and its checksum 6%, planning 5%, Netty's wrapper of the engine 3 to 4%, the driver and waking the thread 5%,
 and a dozen first touches of cold objects at about 1% each. The benchmark's ZGC heap gets no huge pages. One run under G1, whose heap does, took 22.1 µs a key where the runs around it took 24.5 to 27.7.
 
+With [the earlier hedge of the last call](hedging.md#the-last-call-of-a-wide-read), `clients wide --servers 501 --seconds 12` ran three times in turn with commit 583942b1, alone on a quiet machine:
+
+| Client | C, µs a key | Java in calm | Ratio | Java with stalls | Calm p99, ms | Stalled p99, ms |
+|---|---|---|---|---|---|---|
+| 583942b1 | 21.5, 23.9, 22.7 | 29.7, 34.4, 29.4 | 1.38, 1.44, 1.29 | 33.2, 28.7, 27.0 | 4.2, 6.5, 6.3 | 5.15, 4.64, 4.32 |
+| New | 26.1, 21.7, 21.0 | 28.0, 25.4, 24.7 | 1.07, 1.17, 1.18 | 33.3, 28.9, 28.5 | 3.8, 4.2, 3.5 | 5.60, 4.08, 4.06 |
+
+**The better ratio is not to be trusted.** No change was meant to save CPU, the calm phase lasts 4 s, and the longer phase with stalls costs as much as before, 1.28 to 1.36 times C. The stalled p99 still misses 4 ms.
+
 ## Faults
 
 Rates, timeouts and limits are unchanged. The generator warms up at the test's rate, but meets no fault first, since the cost of a client's first closed connection is the product's.
