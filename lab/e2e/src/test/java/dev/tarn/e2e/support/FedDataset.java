@@ -3,6 +3,7 @@ package dev.tarn.e2e.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Futures;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -10,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -28,10 +32,15 @@ public abstract class FedDataset {
 
     public final TestCluster cluster = TestCluster.sharedOneRegion();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    /** If a new topic refuses a first batch and takes the second, the first is out of order until it expires. */
+    private final Map<String, Object> settings =
+            Map.of("bootstrap.servers", brokers, "max.in.flight.requests.per.connection", 1);
+
     public final Admin kafka = Admin.create(settings);
     public final Producer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+
+    private final Queue<Future<?>> sent = new ConcurrentLinkedQueue<>();
 
     public String name;
     public String topic;
@@ -58,17 +67,18 @@ public abstract class FedDataset {
     }
 
     public void send(int partition, long key, String value) {
-        producer.send(new ProducerRecord<>(
-                topic, partition, String.valueOf(key), value == null ? null : value.replace('\'', '"')));
+        sent.add(producer.send(new ProducerRecord<>(
+                topic, partition, String.valueOf(key), value == null ? null : value.replace('\'', '"'))));
     }
 
     public void sendWithoutKey(int partition, String value) {
-        producer.send(new ProducerRecord<>(topic, partition, null, value.replace('\'', '"')));
+        sent.add(producer.send(new ProducerRecord<>(topic, partition, null, value.replace('\'', '"'))));
     }
 
     /** The command that reads what has been sent. */
     public String ingest(String options) {
         producer.flush();
+        sent.forEach(Futures::getUnchecked);
         return "ingest NAME --once --brokers " + brokers + " --topic " + topic + " " + options;
     }
 
