@@ -7,6 +7,7 @@ import dev.tarn.client.RecordDataset;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Signals;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.DamagedBackup;
@@ -68,7 +69,7 @@ class RestoreIT {
             throws Exception {
         this.name = name;
         this.option = option;
-        Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+        Map<String, Object> settings = Topics.settings(brokers);
         String backup = dir.resolve("all.backup").toString();
         cluster.tarn("dataset", "create", name, "--key=id", "--partitions=2", "--schema", SCHEMA);
         try (Admin kafka = Admin.create(settings);

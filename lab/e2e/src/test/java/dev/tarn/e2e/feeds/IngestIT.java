@@ -18,6 +18,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult.Outcome;
 import dev.tarn.e2e.support.Exports;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
@@ -55,7 +56,7 @@ class IngestIT {
     // Three regions, so that a killed ingest leaves writes that are still being copied.
     private final TestCluster cluster = TestCluster.shared();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Map<String, Object> settings = Topics.settings(brokers);
     private final Producer<byte[], byte[]> producer =
             new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
 

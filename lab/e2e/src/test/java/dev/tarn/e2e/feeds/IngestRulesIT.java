@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.e2e.support.Exports;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
@@ -40,7 +41,7 @@ class IngestRulesIT {
 
     private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Map<String, Object> settings = Topics.settings(brokers);
     private final Producer<byte[], byte[]> producer =
             new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     private String name;

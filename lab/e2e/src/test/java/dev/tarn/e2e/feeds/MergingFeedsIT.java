@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Signals;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.Advice;
@@ -56,7 +57,7 @@ class MergingFeedsIT {
     // Three regions, so that a killed ingest leaves writes that are still being copied.
     private final TestCluster cluster = TestCluster.shared();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Map<String, Object> settings = Topics.settings(brokers);
     private final Admin kafka = Admin.create(settings);
     private final Producer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());

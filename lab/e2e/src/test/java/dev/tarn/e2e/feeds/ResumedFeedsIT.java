@@ -7,6 +7,7 @@ import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Signals;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.protocol.config.Role;
@@ -44,7 +45,7 @@ class ResumedFeedsIT {
 
     private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Map<String, Object> settings = Topics.settings(brokers);
     private final Admin kafka = Admin.create(settings);
     private final Producer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());

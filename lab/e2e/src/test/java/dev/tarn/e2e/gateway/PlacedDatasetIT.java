@@ -9,6 +9,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.GatewayFixture;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -98,7 +99,7 @@ class PlacedDatasetIT {
 
     private void ingest(int item) throws Exception {
         String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-        Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+        Map<String, Object> settings = Topics.settings(brokers);
         try (Admin admin = Admin.create(settings);
                 var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             admin.createTopics(List.of(new NewTopic(NAME, 1, (short) 3))).all().get();

@@ -32,10 +32,7 @@ public abstract class FedDataset {
 
     public final TestCluster cluster = TestCluster.sharedOneRegion();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
-    /** If a new topic refuses a first batch and takes the second, the first is out of order until it expires. */
-    private final Map<String, Object> settings =
-            Map.of("bootstrap.servers", brokers, "max.in.flight.requests.per.connection", 1);
-
+    private final Map<String, Object> settings = Topics.settings(brokers);
     public final Admin kafka = Admin.create(settings);
     public final Producer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
