@@ -121,3 +121,22 @@ The slack of a quarter stays. A tenth would save about four minutes in the repla
 - Idle nodes poll: one region switches context about 1,200 times a second. That is the product's cost, and every job pays it.
 - A command needs 1 CPU-s even for `--version`, and commands were a quarter of the CPU of the eight classes above.
 - Variants of loading and restoring were not moved into the simulation.
+
+## Tests that failed by chance
+
+Three whole runs in a row had two failures each, and never the same two. None of them was cured by a looser limit.
+
+| Test | Cause |
+|---|---|
+| `OverloadIT`, beside a hot prefix | The product: a client took a stall for an overload (H1710) |
+| `NativeMemoryTest` | The test: a fill can end while the observer has no core. It now tries up to 50 fills, and a planted fault fails all of them |
+| `FullOverloadIT`, in an overload | The product, after the first cures of H1710 and H1730. Both were mended at once, so which of them it was is not known |
+| `GrownTopicsIT` | Inferred, not reproduced: the test's producer lost a new topic's first batch. `ingest` began only after the producer's 120 s had run out. Sends are now checked |
+
+After those cures, four runs of the full overload side by side, on eight cores each, failed no read that they must answer. The quiet dataset's p99 was 6.5 to 14 ms.
+**In two of the four, goodput was only 49% and 61% of the peak,** against 85%. All cores were full, and the cause is not known.
+
+86 unit classes that use threads passed four times on one crowded core.
+
+A profile of one case of `StoredReleasesIT` (820 CPU-seconds, on crowded cores) is flat: its nodes idle at 1.5 to 2 cores while commands start one after another.
+Kafka's request threads take 14%, the quick compiler 15%, and the servers' loops 9%. Running its reads side by side would shorten the idling, and was not tried.
