@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.store.io.HugePages;
 import dev.tarn.store.io.Libc;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -68,6 +69,7 @@ final class CoreAlarm {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             busy = gets * WINDOW_NANOS >= FEWEST_GETS_PER_WINDOW * (nowNanos - windowStartNanos);
             gets = 0;
+            HugePages.OF_PROCESS.noteGet();
             windowStartNanos = nowNanos;
         }
         int factor = busy ? 1 : CALM_FACTOR;

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tarn.store.io.DirectFile;
 import dev.tarn.store.io.EntryCache;
+import dev.tarn.store.io.HugePages;
 import dev.tarn.store.io.Libc;
 import dev.tarn.store.memory.Arenas;
 import dev.tarn.store.memory.MemoryPins;
@@ -159,7 +160,8 @@ public final class Mapping implements AutoCloseable {
             advise(huge, end - huge, Libc.MADV_POPULATE_READ);
             // A huge page, where the kernel has them for files: a random read's page walk costs as much as its data.
             if (end - huge == Libc.HUGE_PAGE_BYTES) {
-                advise(huge, Libc.HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE);
+                long whole = huge;
+                HugePages.OF_PROCESS.tryStep(() -> advise(whole, Libc.HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.tarn.store.file;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.tarn.store.io.HugePages;
 import dev.tarn.store.io.Trash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,12 +38,29 @@ public final class StoreFiles {
 
     /** Returns the position after the bytes. */
     public static long write(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
-        long next = position;
-        for (int end = bytes.limit(); bytes.position() < end; ) {
-            next += channel.write(
-                    bytes.isDirect() ? bytes : bytes.limit(Math.min(end, bytes.position() + WRITE_BYTES)), next);
+        return write(channel, bytes, position, HugePages.OF_PROCESS);
+    }
+
+    /** Linux caches a file in pages as large as the writes that made them. */
+    static long write(FileChannel channel, ByteBuffer bytes, long position, HugePages pages) throws IOException {
+        long start = position - bytes.position();
+        int most = bytes.isDirect() ? FileAppender.PAGE_BYTES : WRITE_BYTES;
+        while (bytes.hasRemaining()) {
+            if (bytes.remaining() <= HugePages.SMALL_STEP_BYTES
+                    || !pages.tryStep(() -> writePiece(channel, bytes, start, most))) {
+                writePiece(channel, bytes, start, HugePages.SMALL_STEP_BYTES);
+            }
         }
-        return next;
+        return start + bytes.position();
+    }
+
+    private static void writePiece(FileChannel channel, ByteBuffer bytes, long start, int most) throws IOException {
+        int end = bytes.limit();
+        try {
+            channel.write(bytes.limit(bytes.position() + Math.min(most, bytes.remaining())), start + bytes.position());
+        } finally {
+            bytes.limit(end);
+        }
     }
 
     public static void sync(Path path) {

@@ -29,6 +29,7 @@ public final class Libc {
     static final boolean LINUX = System.getProperty("os.name").equals("Linux") && (ARM || ARCH.equals("amd64"));
 
     static final int MADV_HUGEPAGE = 14;
+    static final int MADV_NOHUGEPAGE = 15;
     static final int MADV_POPULATE_WRITE = 23;
 
     private static final int MMAP = ARM ? 222 : 9;

@@ -33,11 +33,20 @@ public final class NativeMemory {
         MemorySegment memory = allocate(bytes, arena);
         for (long at = 0; at < bytes; at += HUGE_PAGE_BYTES) {
             MemorySegment piece = memory.asSlice(at, Math.min(HUGE_PAGE_BYTES, bytes - at));
-            if (!isMapped(bytes) || !Libc.advise(piece.address(), piece.byteSize(), Libc.MADV_POPULATE_WRITE)) {
+            if (!isMapped(bytes)) {
                 piece.fill((byte) 0);
+            } else if (!HugePages.OF_PROCESS.tryStep(() -> populate(piece))) {
+                Libc.advise(piece.address(), piece.byteSize(), Libc.MADV_NOHUGEPAGE);
+                populate(piece);
             }
         }
         return memory;
+    }
+
+    private static void populate(MemorySegment mapped) {
+        if (!Libc.advise(mapped.address(), mapped.byteSize(), Libc.MADV_POPULATE_WRITE)) {
+            mapped.fill((byte) 0);
+        }
     }
 
     private static boolean isMapped(long bytes) {
