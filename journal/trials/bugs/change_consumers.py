@@ -4,7 +4,7 @@ Each dataset's user writes, pushes, patches, rolls back, erases, grows, restores
 a page now and then. Whenever one has caught up by its own lag, it must have exactly the rows. Lists and kept versions are compared too.
 Usage: change_consumers.py SECONDS SEED KIND,... [FAULT,...]. A kind joins the words placed, ttl, order, quiet, label, short and small with +.
 RUNNING names a local cluster that is up, and CLI_PORT that of a running Cli.java. FORGETS=1 has consumers lose tokens after applying their answers.
-PLANT=1 has consumers drop rows."""
+PLANT=1 has consumers drop rows. KEPT=1 reads and lists every kept version at each comparison."""
 import collections, random, sys, threading, traceback
 sys.path.insert(0, "journal/trials/bugs")
 from cures_kit import *
@@ -248,6 +248,8 @@ class User:
                 self.bug(f"{group[0].name} has {len(wrong)} wrong (its, true): {list(wrong.items())[:6]} erased {len(wrong.keys() & self.erased)} {group[0].story[-8:]}")
         if self.rng.random() < .2 and (kept := self.kept()):
             self.read(version=self.rng.choice(kept)["version"])
+        for version in self.kept() if os.environ.get("KEPT") else []:
+            counts["kept versions read"] += self.read(version=version["version"]) is not None
 
     def dawdle(self):
         for _, group in self.groups[1:]:
