@@ -69,6 +69,14 @@ public final class Check {
             204|100|Reads from disk|keys read from disk since the servers' last start
             301|1000|3 and 24 in a Redis pool|values read through one that had a floor
             302|100|165 in a closed sequence|writes that their sequence didn't wait for
+            303|200|Wide reads|traced batch-gets of 100 keys that four servers or more answered
+            304|1000|Scattered placement|reads of a dataset whose servers each began with four neighbours or more
+            305|1000|Compressed pushes|pushed values read from one
+            306|200|Puts compressed in the log|values read of puts that it holds compressed against earlier ones
+            307|200|Kept versions|reads by number of a version that had been replaced
+            308|200|Lists|lists
+            309|1000|Following changes|rows in answers
+            310|10|A consumer's copy|whole copies
             """;
 
     final Path dir;

@@ -73,6 +73,8 @@ final class DatasetCheck {
     private final TreeMap<Long, Long> returned = new TreeMap<>();
     private final Map<Long, Session> sessions = new HashMap<>();
     private final List<Integer> features = new ArrayList<>();
+    private final Set<Model.Base> compressed = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Integer> scatteredIn = new HashSet<>();
     private long evolved;
 
     DatasetCheck(Check check, Data.Spec spec, History history) {
@@ -99,6 +101,9 @@ final class DatasetCheck {
         evolved = of("acted", "schema").mapToLong(Check::at).min().orElse(Long.MAX_VALUE);
         exports();
         versions();
+        of("compressed")
+                .forEach(event -> compressed.add(bases.get(event.get("push").asLong())));
+        of("placement").forEach(this::placement);
         if (spec.ordered())
             of("asked")
                     .filter(event -> event.get("what").asText().matches("commit|hold"))
@@ -112,6 +117,17 @@ final class DatasetCheck {
             if (op instanceof History.Write write && write.session != 0) ownWrites(write);
         }
         converged();
+    }
+
+    /** In a slice, a server shares its partitions with two others. */
+    private void placement(JsonNode event) {
+        Map<JsonNode, Set<JsonNode>> sharing = new HashMap<>();
+        for (JsonNode replicas : event.get("partitions"))
+            for (JsonNode server : replicas)
+                replicas.forEach(sharing.computeIfAbsent(server, _ -> new HashSet<>())::add);
+        int fewest = sharing.values().stream().mapToInt(Set::size).min().orElse(1) - 1;
+        check.figures.merge("fewest neighbours of a server: " + spec.name(), (long) fewest, Math::min);
+        if (fewest >= 4) scatteredIn.add(event.get("recorder").asInt());
     }
 
     // The log against the writers
@@ -727,6 +743,7 @@ final class DatasetCheck {
         if (op.via == History.Via.SPOILT
                 || op.via == History.Via.CLOSED
                 || code.equals(History.GAVE_UP)
+                || code.equals(History.RETIRED)
                 || (op.via == History.Via.SEQUENCE && op.error.contains("since earlier ones failed"))) code = "";
         History.Read read = op instanceof History.Read isRead ? isRead : null;
         if (read != null) check.figure("reads: " + op.via.name().toLowerCase(Locale.ROOT), 1);
@@ -766,6 +783,7 @@ final class DatasetCheck {
         // Redis, and the single reads of a crowd, are recorded with the larger lag alone.
         if (read != null
                 && read.error.isEmpty()
+                && read.via != History.Via.CHANGES
                 && read.via != History.Via.REDIS
                 && read.via != History.Via.POOL
                 && !(read.keys.length == 1 && check.setup.path("crowd").asBoolean())
@@ -866,13 +884,20 @@ final class DatasetCheck {
         if (version != null && version.checkpointed < read.begun) features.add(33);
         if (version != null && version.base.tag() != 0) features.add(12);
         if (read.shortToken) features.add(42);
-        if (read.bytes > 20_000 && read.via.compareTo(History.Via.EXPORT) < 0) features.add(44);
+        if (read.bytes > 20_000 && read.via.ordinary()) features.add(44);
         if (read.projected) features.add(45);
         if (read.begun > evolved) features.add(60);
         if (Check.viaGateway(read)) features.add(46);
         if (read.via == History.Via.EXPORT) features.add(47);
         if (read.via == History.Via.LISTENER) features.add(41);
         if (check.setup.get("secure").asBoolean()) features.add(54);
+        if (read.servers >= 4) features.add(303);
+        if (read.via.ordinary() && scatteredIn.contains(read.region)) features.add(304);
+        if (read.via == History.Via.KEPT
+                && versions.get(read.version + 1) instanceof Version next
+                && next.current < read.begun) features.add(307);
+        if (read.via == History.Via.LIST) features.add(308);
+        if (read.via == History.Via.CHANGES && read.session == 0) features.add(310);
         for (Check.Fault fault : check.faults) {
             if (!fault.overlaps(read, 5 * SECOND)) continue;
             if (fault.region() >= 0) features.add(fault.has("drain") ? 10 : 9);
@@ -880,6 +905,12 @@ final class DatasetCheck {
             if (fault.has("damage")) features.add(55);
         }
         for (int feature : features) check.evidence[feature]++;
+        if (read.via == History.Via.CHANGES && read.session != 0) {
+            features.add(309);
+            check.evidence[309] += read.keys.length;
+        }
+        if (compressed.contains(base(read))) features.add(305);
+        if (spec.wordy()) features.add(306);
         if (read.via == History.Via.CACHE) features.add(39);
         if (read.via == History.Via.EMBEDDED) features.add(40);
         if (read.via == History.Via.JAVA || read.via == History.Via.VIEWS) features.add(38);
@@ -894,8 +925,8 @@ final class DatasetCheck {
         }
         features(read, version);
         Session session = read.session == 0 ? null : sessions.computeIfAbsent(read.session, id -> new Session());
-        boolean ordinary = read.via.compareTo(History.Via.EXPORT) < 0;
-        boolean steady = ordinary
+        boolean ordinary = read.via.ordinary();
+        boolean steady = (ordinary || (read.via == History.Via.CHANGES && read.lagMs != History.UNKNOWN_LAG))
                 && (check.steady(read)
                         || check.faults.stream()
                                 .anyMatch(fault -> fault.has("drain")
@@ -903,7 +934,12 @@ final class DatasetCheck {
                                         && read.ended < fault.ended()));
         if (steady) check.evidence[7]++;
         if (read.streamLagMs != History.UNKNOWN_LAG) check.evidence[6]++;
-        if (version != null) version(read, version, session, ordinary, steady);
+        if (read.via == History.Via.KEPT) {
+            if (read.version != read.named)
+                wrong(307, "another version than was named", read, () -> "it named " + read.named);
+        } else if (version != null) {
+            version(read, version, session, ordinary, steady && ordinary);
+        }
         if (read.via == History.Via.REPLICA) read.position = position(read, base);
         Map<Integer, Long> named = new HashMap<>();
         for (int i = 0; i < read.keys.length; i++) {
@@ -948,6 +984,8 @@ final class DatasetCheck {
                 && read.ended < version.released) {
             wrong(30, "another region reads the canary", read, () -> "it is " + version.canary + "'s");
         }
+        if (read.via == History.Via.CHANGES && !version.canary.isEmpty() && read.ended < version.released)
+            wrong(309, "a consumer follows a canary", read, () -> "it is " + version.canary + "'s");
         Map.Entry<Long, Long> promised = returned.floorEntry(read.begun - 3_500_000);
         if (steady && promised != null && read.via != History.Via.CACHE && read.via != History.Via.EMBEDDED) {
             check.evidence[34]++;
@@ -1030,6 +1068,8 @@ final class DatasetCheck {
         if (read.heldPush == 0 && owed.getOrDefault(base, Map.of()).get(key) instanceof List<Model> right)
             overlapped(read, index, model, right, match.prefix, least, most);
         Model.Value value = match.value;
+        if (read.ws[index] < 0 && compressed.contains(base)) check.evidence[305]++;
+        if (history.shrunk.contains(read.ws[index])) check.evidence[306]++;
         if ((value.rules() & Model.CARRIED) != 0)
             check.figure("ordered deletes: values read from which one before the push kept a write out", 1);
         if ((value.rules() & Model.REPEAT) != 0) check.evidence[18]++;

@@ -50,6 +50,7 @@ public final class Recorder {
     private final ReadCache cache;
     private final NettyTransport transport;
     private final DatagramSocket mail;
+    private final Latest latest;
     private Operator operator;
     private Thread operating;
 
@@ -72,6 +73,29 @@ public final class Recorder {
         mail = new DatagramSocket(
                 setup.get("mail").asInt() + region,
                 InetAddress.getByName(setup.get("net").asText() + ".0.1"));
+        latest = findLatest();
+    }
+
+    /** What needs this release's classes. An upgrade's old recorders are compiled without it, and do none of this. */
+    interface Latest {
+        default void startTail() {}
+
+        default void readLogAgain() throws Exception {}
+
+        default void startReads(String caller) {}
+
+        default void noteCopy(Data.Spec spec) throws InterruptedException {}
+    }
+
+    private Latest findLatest() throws ReflectiveOperationException {
+        try {
+            return Class.forName("dev.tarn.check.NewReads")
+                    .asSubclass(Latest.class)
+                    .getDeclaredConstructor(Recorder.class)
+                    .newInstance(this);
+        } catch (ClassNotFoundException lastRelease) {
+            return new Latest() {};
+        }
     }
 
     public static void main(String[] args) throws Exception {
@@ -83,7 +107,9 @@ public final class Recorder {
                 case "start" -> recorder.start();
                 case "quiet" -> recorder.quiet();
                 case "scan" -> recorder.scanAll();
-                case "log" -> new Tail(recorder).run(1);
+                case "new-reads" ->
+                    recorder.setup.get("callers").forEach(caller -> recorder.latest.startReads(caller.asText()));
+                case "log" -> recorder.latest.readLogAgain();
                 case "end" -> recorder.end();
                 default -> throw new IllegalArgumentException(command);
             }
@@ -109,7 +135,8 @@ public final class Recorder {
     private void start() throws Exception {
         for (Data.Spec spec : specs) TarnClient.await(client.admin().describe(spec.name()));
         operator = new Operator(this);
-        loop("tail", 0, random -> new Tail(this).run(0));
+        latest.startTail();
+        for (Data.Spec spec : specs) notePlacement(spec);
         loop("record", 50, random -> writeOut());
         loop("stalls", 0, random -> {
             long begun = History.now();
@@ -159,6 +186,7 @@ public final class Recorder {
                 case "closing" -> {
                     for (int i = 0; i < 4; i++) loop("closing", 100, this::closeSequence);
                 }
+                case "kept", "lists", "changes" -> {}
                 default -> throw new IllegalArgumentException(caller.asText());
             }
         }
@@ -169,6 +197,18 @@ public final class Recorder {
                 event("recorder-error", "text", describe(e));
             }
         });
+    }
+
+    private void notePlacement(Data.Spec spec) throws InterruptedException {
+        for (int i = 0; i < 300 && replicas(spec, 0).isEmpty(); i++) Thread.sleep(100);
+        event(
+                "placement",
+                "dataset",
+                spec.name(),
+                "partitions",
+                IntStream.range(0, spec.partitions())
+                        .mapToObj(partition -> replicas(spec, partition))
+                        .toList());
     }
 
     private void quiet() throws Exception {
@@ -207,7 +247,7 @@ public final class Recorder {
 
     // Writes
 
-    private List<Data.Change> changes(Data.Spec spec, int count, int[] among, boolean plain, Random random) {
+    List<Data.Change> changes(Data.Spec spec, int count, int[] among, boolean plain, Random random) {
         List<Data.Change> changes = new ArrayList<>();
         long sharedId = 0, wallMs = System.currentTimeMillis();
         boolean ids = spec.ids() && !plain && random.nextInt(4) > 0;
@@ -231,7 +271,7 @@ public final class Recorder {
                 kind = Data.Kind.SET;
             if (kind == Data.Kind.DELETE
                     && !ids
-                    && ((plain && spec.ordered()) || key % 3 != region || !deleting.add(key * 8 + spec.index())))
+                    && ((plain && spec.ordered()) || key % 3 != region || !deleting.add(key * 16 + spec.index())))
                 kind = Data.Kind.PUT;
             long number = numbers.incrementAndGet() * 4 + region;
             // Some writes share an id, which makes a repeat only of those with the same key.
@@ -264,7 +304,7 @@ public final class Recorder {
         }
     }
 
-    private CompletableFuture<Void> writeJava(
+    CompletableFuture<Void> writeJava(
             Data.Spec spec, List<Data.Change> changes, History.Via via, User user, Session session, int tries) {
         History.Write write = begin(spec, new History.Write(), via, user, region, changes);
         CompletableFuture<WriteResult> result = spec.bytes()
@@ -483,7 +523,7 @@ public final class Recorder {
         for (int i = 0; i < write.outcomes.length; i++) {
             Data.Change change = write.changes.get(i);
             if (change.kind() == Data.Kind.DELETE && change.id() == 0 && write.outcomes[i] != History.Outcome.UNKNOWN)
-                deleting.remove(change.key() * 8 + spec.index());
+                deleting.remove(change.key() * 16 + spec.index());
         }
         Random random = ThreadLocalRandom.current();
         boolean failed = !write.error.isEmpty();
@@ -520,7 +560,7 @@ public final class Recorder {
         if (gateway == null) {
             for (Data.Change change : changes)
                 if (change.kind() == Data.Kind.DELETE && change.id() == 0)
-                    deleting.remove(change.key() * 8 + spec.index());
+                    deleting.remove(change.key() * 16 + spec.index());
             return;
         }
         History.Write write = begin(spec, new History.Write(), via, user, at, changes);
@@ -562,11 +602,13 @@ public final class Recorder {
 
     // Reads
 
-    private int[] keys(Data.Spec spec, Random random) {
+    int[] keys(Data.Spec spec, Random random) {
         int prefix = spec.pick(random) / 8 * 8;
         if (spec.placed() && random.nextBoolean())
             return IntStream.range(prefix, prefix + 8).toArray();
-        int count = random.nextInt(5) == 0 ? 1 : 2 + random.nextInt(spec.placed() ? 60 : spec.bytes() ? 24 : 14);
+        int count = spec.broad()
+                ? 100
+                : random.nextInt(5) == 0 ? 1 : 2 + random.nextInt(spec.placed() ? 60 : spec.bytes() ? 24 : 14);
         return IntStream.range(0, count).map(i -> spec.pick(random)).toArray();
     }
 
@@ -578,17 +620,27 @@ public final class Recorder {
             read.keys(keys(spec, random));
             if (random.nextInt(10) == 0) read.timeoutMs = 2 + random.nextInt(200);
             read.heldPush = random.nextBoolean() ? held.getOrDefault(spec, 0L) : 0;
+            ReadTrace trace = spec.broad() && random.nextBoolean() ? new ReadTrace() : null;
             client.raw(spec.name())
                     .getAllAsync(
                             Arrays.stream(read.keys).mapToObj(spec::keyBytes).toList(),
-                            new ReadOptions(null, Duration.ofMillis(read.timeoutMs), null, read.heldPush))
+                            new ReadOptions(null, Duration.ofMillis(read.timeoutMs), null, read.heldPush, trace))
                     .whenComplete((result, failure) -> {
                         asyncReads.release();
+                        if (trace != null) read.servers = answering(trace);
                         if (failure == null) take(read, result);
                         else read.error = describe(failure);
                         finish(spec, read);
                     });
         }
+    }
+
+    private static int answering(ReadTrace trace) {
+        return (int) trace.calls().stream()
+                .filter(call -> call.outcome().equals("ANSWERED"))
+                .map(ReadTrace.Call::server)
+                .distinct()
+                .count();
     }
 
     /** A new client's first read. */
@@ -693,7 +745,7 @@ public final class Recorder {
         finish(spec, read);
     }
 
-    private static void take(History.Read read, ReadResult<?> result) {
+    static void take(History.Read read, ReadResult<?> result) {
         read.ended = History.now();
         read.version = result.version();
         read.lagMs = (int) result.lagMs();
@@ -710,7 +762,7 @@ public final class Recorder {
         }
     }
 
-    private static Data.Row row(GenericRecord record, boolean projected) {
+    static Data.Row row(GenericRecord record, boolean projected) {
         long[] items = ((List<?>) record.get("items"))
                 .stream().mapToLong(item -> (Long) item).toArray();
         if (projected)
@@ -766,7 +818,7 @@ public final class Recorder {
     // Sessions
 
     /** A session, with the keys that it keeps coming back to. It moves between clients, gateways and regions as its token. */
-    private static final class User {
+    static final class User {
         long id, until;
         Data.Spec spec;
         int[] keys;
@@ -781,7 +833,7 @@ public final class Recorder {
         }
     }
 
-    private User newUser(Data.Spec spec, Random random) {
+    User newUser(Data.Spec spec, Random random) {
         User user = new User();
         user.id = numbers.incrementAndGet() * 4 + region;
         user.until = History.now() + (spec.placed() ? 150 : 5 + random.nextInt(90)) * 1_000_000L;
@@ -1056,6 +1108,7 @@ public final class Recorder {
                 finish(spec, read);
             }
             if (spec.index() % 3 == region) operator.verify(spec, true);
+            latest.noteCopy(spec);
             for (int tries = 0;
                     spec.ttlMs() == 0 && copies.get(spec) instanceof Copy copy && tries < 15 && !noteCopy(spec, copy);
                     tries++) Thread.sleep(1000);
@@ -1078,7 +1131,7 @@ public final class Recorder {
 
     // Shared
 
-    private <T extends History.Op> T begin(
+    <T extends History.Op> T begin(
             Data.Spec spec, T op, History.Via via, User user, int at, List<Data.Change> changes) {
         op.via = via;
         op.recorder = region;
@@ -1089,7 +1142,7 @@ public final class Recorder {
         return op;
     }
 
-    private void finish(Data.Spec spec, History.Op op) {
+    void finish(Data.Spec spec, History.Op op) {
         if (op.ended == 0) op.ended = History.now();
         if (open.remove(op) != null) add(spec, op);
     }
@@ -1130,11 +1183,11 @@ public final class Recorder {
         events.println(History.JSON.valueToTree(event).toString());
     }
 
-    private interface Step {
+    interface Step {
         void run(Random random) throws Exception;
     }
 
-    private void loop(String role, int pauseMs, Step step) {
+    void loop(String role, int pauseMs, Step step) {
         Random random = random();
         Thread.ofPlatform().daemon().name(role).start(() -> {
             while (reading) {
