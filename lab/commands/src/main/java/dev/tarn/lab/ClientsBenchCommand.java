@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -97,6 +99,18 @@ final class ClientsBenchCommand extends Subcommand {
             description = "For wide: how long each size runs with stalls. Default: 30.")
     private int seconds = 30;
 
+    @Option(
+            names = "--rebuild-seconds",
+            paramLabel = "N",
+            description = "For lost-server: report a longer rebuild as unfinished. Default: 500.")
+    private int rebuildSeconds = 500;
+
+    @Option(
+            names = "--rebuild-in",
+            paramLabel = "DIR",
+            description = "For lost-server: where the one that returns keeps its files. Default: beside the others.")
+    private @Nullable Path rebuildIn;
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
     private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
@@ -160,6 +174,8 @@ final class ClientsBenchCommand extends Subcommand {
                     serverMb,
                     ballastMb,
                     Math.max(0, peak),
+                    Duration.ofSeconds(rebuildSeconds),
+                    rebuildIn,
                     seed);
             LostServer.measure(lost, this::note, out).forEach(part -> figures.setAll((ObjectNode) Output.of(part)));
         }

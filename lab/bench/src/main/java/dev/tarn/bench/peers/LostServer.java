@@ -9,6 +9,7 @@ import dev.tarn.local.Poll;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the highest rate that a region of one-core servers holds, and then that with its busiest server dead. That server then
@@ -44,8 +46,10 @@ public final class LostServer {
      * @param serverMb what each server holds
      * @param ballastMb what the lost server holds beyond that, in a dataset that nobody reads
      * @param knownPeak in reads a second, which skips both searches; or 0
+     * @param longestRebuild after this a rebuild is reported as unfinished
+     * @param rebuildIn the folder for the server that returns; null for the one that it had
      */
-    public record Plan(int servers, int serverMb, int ballastMb, double knownPeak, long seed) {}
+    public record Plan(int servers, int serverMb, int ballastMb, double knownPeak, Duration longestRebuild, @Nullable Path rebuildIn, long seed) {}
 
     /**
      * The rates are the whole region's keys a second.
@@ -75,28 +79,30 @@ public final class LostServer {
             long rebuildMbPerSecond,
             long rebuildMbFromLog,
             double rebuildP99Ms,
-            long rebuildFailedReads) {
+            long rebuildFailedReads,
+            boolean rebuildFinished) {
         String line() {
             return String.format(
                     Locale.ROOT,
-                    "%,d MB were rebuilt at %,d MB/s, %,d of them from the log. Reads had a p99 of %.1f ms, and %,d failed",
+                    "%,d MB were rebuilt at %,d MB/s, %,d of them from the log. Reads had a p99 of %.1f ms, and %,d failed%s",
                     rebuildMb,
                     rebuildMbPerSecond,
                     rebuildMbFromLog,
                     rebuildP99Ms,
-                    rebuildFailedReads);
+                    rebuildFailedReads,
+                    rebuildFinished ? "" : ". The rebuild did NOT finish");
         }
     }
 
-    private final int ballastMb;
+    private final Plan plan;
     private final Stage stage;
     private final Trials trials;
     private final TarnContender tarn;
     /** The replicas that the dead server had. */
     private long held;
 
-    private LostServer(Stage stage, int ballastMb) throws IOException {
-        this.ballastMb = ballastMb;
+    private LostServer(Stage stage, Plan plan) throws IOException {
+        this.plan = plan;
         this.stage = stage;
         trials = stage.start(Store.TARN, stage.shape());
         tarn = stage.tarn();
@@ -118,7 +124,7 @@ public final class LostServer {
     public static List<Record> measure(Plan plan, Consumer<String> progress, Consumer<String> out) throws IOException {
         try (Stage stage =
                 new Stage(shape(plan.servers, plan.serverMb), new Stage.Settings(plan.seed, 0, null), progress)) {
-            return new LostServer(stage, plan.ballastMb).measure(plan.knownPeak, out);
+            return new LostServer(stage, plan).measure(plan.knownPeak, out);
         }
     }
 
@@ -153,13 +159,13 @@ public final class LostServer {
         held = tarn.replicas().stream()
                 .filter(line -> line.contains(victim.name()))
                 .count();
-        if (ballastMb > 0) {
+        if (plan.ballastMb > 0) {
             // Nothing is measured meanwhile.
             List<Integer> all = Stream.concat(stage.cores().servers().stream(), stage.cores().others().stream())
                     .toList();
             Cores.pinThisProcess(all);
             tarn.pinAll(all);
-            held += tarn.addBallast(victim, Math.toIntExact(ballastMb * 1_000_000L / VALUE_BYTES));
+            held += tarn.addBallast(victim, Math.toIntExact(plan.ballastMb * 1_000_000L / VALUE_BYTES));
             tarn.makeWayForLoad();
             stage.clearReadersCores();
         }
@@ -194,58 +200,80 @@ public final class LostServer {
 
     /** The server that returns has the generator's background cores too, since one core can't take in what its peers give. */
     private Rebuild rebuild(LocalNode server, double readsPerSecond) throws IOException {
-        MoreFiles.deleteRecursively(Path.of(server.config().dir(), "replicas"), RecursiveDeleteOption.ALLOW_INSECURE);
+        Path dir = Path.of(server.config().dir());
+        MoreFiles.deleteRecursively(dir.resolve("replicas"), RecursiveDeleteOption.ALLOW_INSECURE);
+        if (plan.rebuildIn != null) {
+            moveAndLink(dir, stage.scratchIn(plan.rebuildIn).resolve(server.name()));
+        }
         List<Integer> cpus = new ArrayList<>(stage.cores().background());
         cpus.add(stage.cores().servers().getLast());
         server.setOptions(PinnedCluster.FULL_SPEED.pinnedTo(Cores.list(cpus)));
-        Stopwatch watch = Stopwatch.createUnstarted();
+        Timeline timeline = new Timeline(server);
         Trial reads = trials.runBeside(readsPerSecond, PATIENCE, () -> {
             tarn.start(server);
             await(() -> server.metrics().isPresent() && Meters.sum(server, "tarn_server_base_bytes_total") > 0);
-            Timeline timeline = new Timeline(server, watch.start());
-            await(() -> timeline.serving() == held);
-            watch.stop();
+            timeline.follow();
             stage.note(timeline.text());
         });
-        double megabytes = (Meters.sum(server, "tarn_server_base_bytes_total") + ofStreams(server)) / 1e6;
         return new Rebuild(
-                Math.round(megabytes),
-                Math.round(megabytes * 1000 / watch.elapsed().toMillis()),
-                Math.round(fromLog(server) / 1e6),
+                Math.round(timeline.megabytes),
+                Math.round(timeline.megabytes * 1000 / timeline.watch.elapsed().toMillis()),
+                Math.round(timeline.megabytesFromLog),
                 reads.worst().p99Ms(),
                 reads.windows().stream()
                         .mapToLong(window -> window.failedReads())
-                        .sum());
+                        .sum(),
+                timeline.finished);
+    }
+
+    private static void moveAndLink(Path dir, Path target) throws IOException {
+        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(dir)) {
+            Files.copy(file, target.resolve(dir.relativize(file)));
+        }
+        MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.createSymbolicLink(dir, target);
     }
 
     /** Where a rebuild stood in each second. */
     private final class Timeline {
         private final LocalNode server;
-        private final Stopwatch watch;
+        private final Stopwatch watch = Stopwatch.createUnstarted();
         private final List<String> lines = new ArrayList<>();
         private long nextSecond;
+        private boolean finished;
+        private double megabytes;
+        private double megabytesFromLog;
 
-        Timeline(LocalNode server, Stopwatch watch) {
+        Timeline(LocalNode server) {
             this.server = server;
-            this.watch = watch;
+        }
+
+        /** Returns once all replicas serve, or the time is up. */
+        void follow() {
+            watch.start();
+            finished = Poll.until(plan.longestRebuild, () -> serving() == held);
+            megabytes = (Meters.sum(server, "tarn_server_base_bytes_total") + ofStreams(server)) / 1e6;
+            watch.stop();
+            megabytesFromLog = fromLog(server) / 1e6;
         }
 
         /** The number of replicas that serve now. */
-        long serving() {
+        private long serving() {
             long serving = (long) Meters.sum(server, "tarn_server_replicas_serving");
             double second = watch.elapsed().toMillis() / 1000.0;
             if (second >= nextSecond) {
                 nextSecond = (long) second + 1;
                 lines.add(String.format(
                         Locale.ROOT,
-                        "%.1f %.0f %.0f %.0f %d %.0f %.0f",
+                        "%.1f %.0f %.0f %.0f %d %.0f %.0f%s",
                         second,
                         Meters.sum(server, "tarn_server_base_bytes_total") / 1e6,
                         fromLog(server) / 1e6,
                         ofStreams(server) / 1e6,
                         serving,
                         Meters.sum(server, "tarn_server_budget_in_bytes_per_second") / 1e6,
-                        Meters.sum(tarn.anyLiving(), "tarn_server_budget_out_bytes_per_second") / 1e6));
+                        Meters.sum(tarn.anyLiving(), "tarn_server_budget_out_bytes_per_second") / 1e6,
+                        Meters.sum(server, "tarn_server_warming") > 0 ? " spared" : ""));
             }
             return serving;
         }

@@ -35,6 +35,9 @@ public final class Stage implements AutoCloseable {
     private final Settings settings;
     private final Consumer<String> progress;
     private final Closer parts = Closer.create();
+    /** Closed last, when no process writes any more. */
+    private final Closer folders = parts.register(Closer.create());
+
     private final Cores cores;
     private final Path dir;
     private final @Nullable Wire wire;
@@ -96,6 +99,10 @@ public final class Stage implements AutoCloseable {
 
     Path scratch() {
         return dir;
+    }
+
+    Path scratchIn(Path parent) throws IOException {
+        return deletedAtClose(Files.createTempDirectory(parent.toAbsolutePath(), "tarn-peers-"));
     }
 
     Cores cores() {
@@ -190,7 +197,7 @@ public final class Stage implements AutoCloseable {
     }
 
     private Path deletedAtClose(Path folder) {
-        parts.register(() -> MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE));
+        folders.register(() -> MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE));
         return folder;
     }
 
