@@ -70,6 +70,7 @@ public final class ServerCore implements CallHandler {
 
     private static final long LONGEST_UNSAVED_MS = 20_000;
     private static final long IDLE_MEASURE_MS = 1_900;
+    private static final long STALLED_REBUILD_MS = 10_000;
 
     private final NodeConfig node;
     private final Resources resources;
@@ -103,6 +104,11 @@ public final class ServerCore implements CallHandler {
     /** Until clients send it its full share, the next server must not be stopped. */
     private long easedInMs = Long.MIN_VALUE;
 
+    /** Whether all of its replicas have served at once since it started. */
+    private boolean wasWhole;
+
+    private boolean standsAside;
+    private long receivedMs;
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
@@ -126,6 +132,7 @@ public final class ServerCore implements CallHandler {
         this.catalog = catalog;
         this.readP99Micros = readP99Micros;
         startedMs = resources.loop().nowMs();
+        receivedMs = startedMs;
         room = new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs);
         activity = new Activity(resources.loop());
         List<String> sources = StateSources.of(cluster, node);
@@ -290,6 +297,7 @@ public final class ServerCore implements CallHandler {
 
     private void followControl() {
         replicas.follow(control.datasetsFreshness());
+        wasWhole = wasWhole || replicas.allServing();
         ready = !warming
                 && resources.loop().nowMs() >= easedInMs
                 && Servers.has(control.state(), node.name())
@@ -312,14 +320,33 @@ public final class ServerCore implements CallHandler {
         FairExecutor.giveWay(resources.slowWork(), giveWay);
         // Copies at the budget's floor would take as much if the controller admitted fewer.
         strained = slowed || (lagging && copying);
+        boolean readsCount = !leaveReadsToOthers(slowed);
         // An empty server only refuses its gets.
-        boolean read = lastReadP99Micros > 0 && replicas.anyServing();
-        Budget.Load load = slowed || lagging ? Budget.Load.SUFFERING : read ? Budget.Load.BUSY : Budget.Load.IDLE;
+        boolean read = readsCount && lastReadP99Micros > 0 && replicas.anyServing();
+        Budget.Load load =
+                (readsCount && slowed) || lagging ? Budget.Load.SUFFERING : read ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);
         outbound.adjust(load);
         embedded.adjust(load, copying);
         replicas.shareRoom();
         useDisk();
+    }
+
+    /**
+     * A server that came back without its bases gives up its reads, and not its rate, when the two conflict. Its neighbours had
+     * those reads while it was away. It asks clients to spare it, as it does while it warms up, for as long as bases arrive. Returns
+     * whether the clients have somewhere else to go. See journal/rebuilds.md.
+     */
+    private boolean leaveReadsToOthers(boolean slowed) {
+        boolean stood = standsAside;
+        long nowMs = resources.loop().nowMs();
+        receivedMs = inbound.inUse() ? nowMs : receivedMs;
+        standsAside =
+                (stood || slowed) && !wasWhole && nowMs - receivedMs < STALLED_REBUILD_MS && replicas.anyLacksBase();
+        if (standsAside != stood) {
+            reporter.sendSoon();
+        }
+        return standsAside && replicas.othersTakeReads();
     }
 
     /** Measures the free space, and saves the state, so that the server can start while no controller answers. */
@@ -384,7 +411,7 @@ public final class ServerCore implements CallHandler {
                         .setZone(node.zone())
                         .setAddress(node.address())
                         .setUp(true)
-                        .setWarming(warming))
+                        .setWarming(warming || standsAside))
                 .setControlOffset(control.state().getNextOffset())
                 .setPosition(Lineage.position(control.state()))
                 .setFreeDiskBytes(room.freeBytes())

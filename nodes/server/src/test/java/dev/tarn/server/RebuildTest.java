@@ -258,6 +258,62 @@ class RebuildTest {
         assertThat(w.replica().getServing()).isTrue();
     }
 
+    /** At the budget's floor, the 50 MiB take three seconds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWipedServerWithSlowReadsIsPacedOnlyIfNoNeighbourCanTakeThem(boolean neighbourIsUp) throws IOException {
+        rig.pushVersion(102, rows("x".repeat(1 << 20)), "a", "b", "c", "w");
+        rig.markUp(neighbourIsUp ? "a" : "w", "b");
+        b.wipe();
+        b.readP99Micros = 50_000;
+        b.start();
+        rig.loop.runFor(1_200);
+        assertThat(b.replica().getReadyPushesList().contains(102L)).isEqualTo(neighbourIsUp);
+    }
+
+    @Test
+    void aWipedServerAsksToBeSparedOnlyWhileItsReadsAreInTheWayOfItsBases() throws IOException {
+        rig.pushVersion(102, rows("x".repeat(1 << 20)), "a", "b", "c", "w");
+        b.wipe();
+        b.heldBulkWork = new ArrayList<>();
+        b.start();
+        rig.loop.runFor(2_000);
+        assertThat(asksToBeSpared(b)).as("without slow reads").isFalse();
+        b.readP99Micros = 50_000;
+        rig.loop.runFor(600);
+        b.readP99Micros = 0;
+        rig.loop.runFor(2_000);
+        assertThat(asksToBeSpared(b)).as("once the slow reads have left").isTrue();
+        rig.loop.runFor(10_000);
+        assertThat(asksToBeSpared(b)).as("when nothing arrives").isFalse();
+
+        b.readP99Micros = 500_000;
+        b.releaseBulkWork();
+        rig.loop.runUntil(10_000, () -> asksToBeSpared(b));
+        rig.loop.runUntil(30_000, () -> b.replica().getReadyPushesList().contains(102L));
+        rig.loop.runFor(600);
+        assertThat(asksToBeSpared(b)).as("with its base").isFalse();
+    }
+
+    @Test
+    void aServerThatWasWholeKeepsItsReadsWhileItGetsAnotherReplica() {
+        rig.pushVersion(102, rows("x".repeat(1 << 20)), "a", "b", "c", "w");
+        rig.markUp("a", "b", "c", "spare");
+        TestServer spare = rig.server("spare");
+        spare.readP99Micros = 50_000;
+        rig.place(
+                "east",
+                Placement.newBuilder().addAllReplicas(List.of("a", "b", "c")).addJoining("spare"));
+        rig.loop.runUntil(30_000, () -> {
+            assertThat(asksToBeSpared(spare)).isFalse();
+            return spare.replica().getReadyPushesList().contains(102L);
+        });
+    }
+
+    private static boolean asksToBeSpared(TestServer server) {
+        return server.report().getServer().getWarming();
+    }
+
     /** At the budget's floor, the 50 MiB would take three seconds. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -168,6 +168,20 @@ final class Rig implements AutoCloseable {
         publish();
     }
 
+    /** As a controller does that hears from them. */
+    void markUp(String... names) {
+        for (String name : names) {
+            Servers.put(
+                    state,
+                    name,
+                    Server.newBuilder()
+                            .setAddress(server(name).node.address())
+                            .setUp(true)
+                            .build());
+        }
+        publish();
+    }
+
     void raiseFormat() {
         state.setLogId(1).setFoundedOffset(state.getNextOffset()).setRaisedFormat(3);
         publish();

@@ -49,7 +49,14 @@ public final class LostServer {
      * @param longestRebuild after this a rebuild is reported as unfinished
      * @param rebuildIn the folder for the server that returns; null for the one that it had
      */
-    public record Plan(int servers, int serverMb, int ballastMb, double knownPeak, Duration longestRebuild, @Nullable Path rebuildIn, long seed) {}
+    public record Plan(
+            int servers,
+            int serverMb,
+            int ballastMb,
+            double knownPeak,
+            Duration longestRebuild,
+            @Nullable Path rebuildIn,
+            long seed) {}
 
     /**
      * The rates are the whole region's keys a second.

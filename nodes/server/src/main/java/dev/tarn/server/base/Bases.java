@@ -333,7 +333,14 @@ public final class Bases {
                 && versions.stream()
                         .anyMatch(version -> version.getPushId() == push.getId()
                                 || version.getPatchesList().contains(push.getId()))
-                && get(current).filter(base -> base.whole().isEmpty()).isPresent();
+                && lacksCurrent();
+    }
+
+    /** Whether the current version has a base, and that is not yet whole here. */
+    public boolean lacksCurrent() {
+        return get(replica.dataset().getVersionsList().getLast().getPushId())
+                .filter(base -> base.whole().isEmpty())
+                .isPresent();
     }
 
     public Optional<HostedBase> get(long pushId) {

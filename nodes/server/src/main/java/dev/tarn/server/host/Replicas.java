@@ -360,6 +360,16 @@ public final class Replicas {
         return hosted.values().stream().anyMatch(HostedReplica::servesCurrentVersion);
     }
 
+    public boolean anyLacksBase() {
+        return hosted.values().stream()
+                .anyMatch(replica -> !replica.halted() && replica.bases().lacksCurrent());
+    }
+
+    /** Whether each of its partitions can be read from a neighbour instead. */
+    public boolean othersTakeReads() {
+        return hosted.values().stream().allMatch(replica -> replica.peers().anyTakesReads());
+    }
+
     private boolean eachServes() {
         return (controlKnown || host.logLost().get().isPresent())
                 && hosted.size() == assigned.size()

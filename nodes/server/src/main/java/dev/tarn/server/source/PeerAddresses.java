@@ -41,6 +41,14 @@ public record PeerAddresses(Host host, Dataset dataset, int partition) {
         return spread(addresses(line(host.holder().region()).filter(name -> !isSelf(name))), 0);
     }
 
+    /** Whether clients that avoid this server have another in the region to go to. */
+    public boolean anyTakesReads() {
+        return line(host.holder().region())
+                .filter(name -> !isSelf(name))
+                .map(Servers.of(host.state().get())::get)
+                .anyMatch(peer -> peer != null && peer.getUp() && !peer.getDrained() && !peer.getWarming());
+    }
+
     /** Each partition starts at another, so that a region's rebuild draws on all the others' servers. */
     List<String> elsewhere() {
         return spread(

@@ -139,6 +139,11 @@ public final class Budget {
         return usedBytesPerSecond() > floor() * 3 / 2;
     }
 
+    /** Whether any bytes have moved since it was last adjusted. */
+    public boolean inUse() {
+        return bytesSinceAdjusted > 0;
+    }
+
     /** A partition lacks a replica until its rebuild ends, so that doubles its rate while no harm is in sight. A push has time. */
     private long growth() {
         double shareOfHarm = (double) bytesPerSecond / Math.max(1, harmfulBytesPerSecond);
