@@ -169,3 +169,19 @@ The one machine's recorded dataset has 400 partitions in place of 2,000, since t
 `trials/full-size` now takes any plan, makes the certificates and the timetable, and needs [one command on each machine](trials/full-size/README.md). It ran once with 3 × 4 servers as 22 processes on five cores, with TLS and such reads, and passed:
 all eight promises were kept, and no read or write failed. Its clean-up then killed by saved process ids, some of programs that had long ended, and probably hit another test's log node. An id now counts only with its process's start time; that was tried alone, not in a drill.
 Neither large plan has run yet. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.
+
+## The first try with wide reads
+
+At `e92f039a`, `one-machine.toml` was tried once with 3 × 200 servers, TLS and the floor on 32 cores. **It collapsed in its warm-up** with all cores full, and gave no verdict.
+The suspects were 60,000 TLS connections, Kafka's TLS in JVMs without the optimising compiler, and cold JVMs.
+
+## Questions for 3 × 300 with wide reads
+
+One machine can't answer them: it carries a fifteenth of these reads, has no distance between its regions, and its servers share processes.
+
+1. With batch-gets that each go to about 50 of 300 servers over TLS, does any read fail through the drill, and is every promise kept?
+2. Is each window's p99 under 5 ms, or within 1.25 times the floor beside it? The last drills missed that as readers moved between regions.
+3. Are the scattered replicas of a tenth of the servers rebuilt within the drain?
+
+A pilot of 3 × 60 servers comes first, with the same servers to a machine and the same reads to a generator. It asks how many wide reads these machines' network carries before its floor rises,
+and whether a log node carries its share of 3,333 writes a second, which was the plan's rate before its values grew from 1 KB to 8.
