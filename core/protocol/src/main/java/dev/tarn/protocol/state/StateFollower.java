@@ -53,6 +53,11 @@ public final class StateFollower implements AutoCloseable {
     private static final int RACED_SOURCES = 8;
     /** While its sources are stale, it keeps asking this many of the first, where freshness is likeliest to return. */
     private static final int PROBED_WHILE_STALE = 4;
+    /**
+     * When the log is late, all sources are stale, and each that a client asks costs a handshake and a lasting connection. So past this
+     * many, which take in every region and the controllers, it tries a new one only as often as it probes.
+     */
+    private static final int QUICKLY_TRIED = 20;
 
     private final Loop loop;
     private final Transport transport;
@@ -67,6 +72,7 @@ public final class StateFollower implements AutoCloseable {
     private int failuresInARow;
     private long timeoutMs = TIMEOUT_MS;
     private long lastProbeMs;
+    private long lastMoveMs;
     private long nextRefreshMs = Long.MIN_VALUE;
     private int probes;
     /** Only the latest poll leads to the next. */
@@ -237,17 +243,23 @@ public final class StateFollower implements AutoCloseable {
         timeoutMs = TIMEOUT_MS;
         // A client that left a server with this proof would lose it for as long as the next sources are silent.
         boolean proves = prefersDatasets && !fresh && datasetsFreshness().asOfMs() > loop.nowMs() - STALE_MS;
-        if (!fresh && !proves) {
+        if (!fresh && !proves && !lingersAt(asked)) {
             moveOn(asked);
         }
         if (proves) {
-            probe(Integer.MAX_VALUE);
+            probe(QUICKLY_TRIED);
         } else if (!fresh || loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
             probePreferred(asked, PROBED_WHILE_STALE);
         } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
             probePreferred(asked, Integer.MAX_VALUE);
         }
         loop.execute(this::poll);
+    }
+
+    private boolean lingersAt(String stale) {
+        return prefersDatasets
+                && loop.nowMs() - lastMoveMs < PROBE_MS
+                && sources.get().indexOf(stale) >= QUICKLY_TRIED;
     }
 
     private void failed(String asked, TarnException failure) {
@@ -277,6 +289,7 @@ public final class StateFollower implements AutoCloseable {
     private int moveOn(String from) {
         List<String> all = sources.get().stream().distinct().toList();
         if (from.equals(source)) {
+            lastMoveMs = loop.nowMs();
             source = all.isEmpty() ? null : all.get((all.indexOf(from) + 1) % all.size());
         }
         return all.size();
