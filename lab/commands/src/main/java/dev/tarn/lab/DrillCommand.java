@@ -82,7 +82,7 @@ final class DrillCommand {
         @Option(names = "--tls", description = "Secure the cluster.")
         private boolean tls;
 
-        @Option(names = "--floor", description = "Measure the bare network first, and judge each window's p99.")
+        @Option(names = "--floor", description = "Measure the bare network too, and judge each window's p99.")
         private boolean floor;
 
         @Option(

@@ -1,11 +1,13 @@
 package dev.tarn.verify.drill;
 
 import com.google.common.collect.Lists;
+import dev.tarn.bench.Corpus;
 import dev.tarn.bench.SharedRun;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -30,6 +33,9 @@ import java.util.function.Supplier;
  * @param index from 0 over all regions, the first region's first
  */
 public record Generator(DrillPlan plan, ClusterConfig cluster, int index, Consumer<String> progress) {
+    /** So many, of 100 keys, reach 19 of 20 servers in a region of 200. */
+    private static final int OPENING_READS = 12;
+
     public Generator {
         int count = plan.generators() * cluster.regions().size();
         DrillPlan.require(index >= 0 && index < count, "The generators are numbered from 0 to " + (count - 1));
@@ -55,6 +61,8 @@ public record Generator(DrillPlan plan, ClusterConfig cluster, int index, Consum
                 Recorder recorder = new Recorder(cluster, region(), plan.traffic(index, regions), history);
                 ExecutorService beside = Executors.newSingleThreadExecutor()) {
             recorder.readThrough(clients);
+            clients.forEach(this::openConnections);
+            progress.accept("The clients have connected");
             Recorder.Schedule schedule = new Recorder.Schedule(
                     start.get(),
                     plan.seconds().total(),
@@ -75,6 +83,36 @@ public record Generator(DrillPlan plan, ClusterConfig cluster, int index, Consum
         shared(plan.floorWorkload(cluster.regions().size()), start.get())
                 .onEcho(States.FEWEST_REPLICAS)
                 .write(file);
+    }
+
+    /**
+     * As in an application that has run for a while. Hundreds of clients that all shook hands at their first read would fill a shared
+     * machine. The reads have the plan's mix, which decides whether large ones get connections of their own.
+     */
+    private void openConnections(TarnClient client) {
+        TarnClient.await(client.prepare(DrillPlan.RECORDED));
+        TarnClient.await(client.prepare(DrillPlan.LOADED));
+        Workload data = plan.data();
+        Corpus corpus = new Corpus(data);
+        double smallForEach = plan.recordedRate() / plan.generators() / data.readsPerSecond();
+        for (int large = 1, small = 0; large <= OPENING_READS; large++) {
+            for (; small + 1 <= large * smallForEach; small++) {
+                tryToRead(client, DrillPlan.RECORDED, List.of(new byte[1]));
+            }
+            List<byte[]> keys = ThreadLocalRandom.current()
+                    .longs(Math.round(data.batchKeys().mean()), 0, corpus.keys())
+                    .mapToObj(corpus::keyOf)
+                    .toList();
+            tryToRead(client, DrillPlan.LOADED, keys);
+        }
+    }
+
+    private void tryToRead(TarnClient client, String dataset, List<byte[]> keys) {
+        try {
+            client.raw(dataset).getAll(keys);
+        } catch (TarnException e) {
+            progress.accept("A read before the warm-up failed: " + e.getMessage());
+        }
     }
 
     private void compareIfFirst(Recorder recorder) {

@@ -60,9 +60,6 @@ public final class LocalDrill implements AutoCloseable {
 
     /** Runs it to its end. {@code join} has the arguments of {@code tarn} that run a generator of this plan */
     public DrillReport run(List<String> join, boolean withFloor) throws IOException, InterruptedException {
-        if (withFloor) {
-            measureFloor(join);
-        }
         cluster.up();
         progress.accept("The cluster is up");
         Map<NodeConfig, String> processOf = new HashMap<>();
@@ -84,6 +81,11 @@ public final class LocalDrill implements AutoCloseable {
                 // What it failed at is in its records.
                 generator.waitFor(READ_BACK);
             }
+        }
+        if (withFloor) {
+            endChildren();
+            cluster.kill(cluster.nodes());
+            measureFloor(join);
         }
         return DrillReport.of(plan, Layout.REGIONS.size(), records, progress);
     }
