@@ -82,10 +82,18 @@ run, and the command ran once. Java unpacks the values but decodes no record, an
 
 Through Python, a call that finds nothing takes 0.9 ms, with a token of 108 characters. From a write's save to a waiting call's answer, ten writes took 2 to 85 ms when they came early in the wait, and ten took 106 to 378 ms after an idle time.
 
+`trials/beside-a-consumer.sh` runs the main job beside a stream, without and with a consumer of its changes. The table has the main job's worst p99 in three runs each, on a quiet machine of 32 cores, shortly before `e92f039a`.
+
+| Stream | Without a consumer | With one |
+|---|--:|--:|
+| 1,500 updates of 15 KB a second | 2.5 to 3.3 ms | 2.8 to 3.3 ms |
+| 150,000 updates of 200 bytes a second | 8.6 to 40 ms | 14 to 34 ms |
+
+**The goal of 5 ms at 150,000 updates a second is missed either way.** The runs differ too much to show what the consumer adds there.
+
 ## Not done
 
-- **The main job's p99 beside a consumer of 150,000 updates a second is not measured here.** It needs a quiet machine. Run `trials/beside-a-consumer.sh 0 stream` and `trials/beside-a-consumer.sh 6 stream` in turn, and the same with `stream-15KB`.
-  On two cores that script followed 2,000 updates a second without a failure or a needless reset.
+- The main job's p99 misses 5 ms at 150,000 updates a second, with or without a consumer. See the figures above.
 - No test has a consumer over its quota, a row that is too large, a server of 0.5.0, or a merge of patches by name.
 - The recorded check has not run since W1770's fix, and its consumers save their token with their rows.
 - An embedded listener still hears of erasures as a swap, since its rows have no id.

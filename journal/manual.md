@@ -110,8 +110,7 @@ including an event from before midnight that arrived late and counted once. Thes
 | Nightly job | A folder of parts needs `_SUCCESS` or `--expect-rows`, which only the list of checks said. Nothing said which time a corrected push takes | guides/push |
 | Setting up | `--port` and `TARN_CLUSTER` for a cluster in `--dir` came from the help and the output. So did starting all stopped nodes with `local up` | reference/cli, runbook/README |
 
-The first three are arguably faults of the product, and were left as they are: a repeated `rollback --to` could succeed, a rejected push could be the first to go, and `tarn status` could show a
-drained region's gateway traffic.
+The first three were faults of the product, and are [fixed there](drains-and-rollbacks.md).
 
 ## The promises, compared again
 

@@ -53,7 +53,8 @@ spec:
             - {name: TARN_NODE_KEY, value: /etc/tarn-key/node.pem}
           startupProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /ready, port: 7403, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
+          # A region's Service has no other gateways to turn to, and a rollout must go on while the region is drained.
+          readinessProbe: {httpGet: {path: "/ready?ignore=drain", port: 7403, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: cluster, mountPath: /etc/tarn, readOnly: true}

@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
+import dev.tarn.protocol.rules.RollbackRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +152,7 @@ public final class GroupAdmin {
     /**
      * Serves an earlier version of every member again, under a new number.
      *
-     * @param to a kept version, or else the previous one
+     * @param to a kept version, or else the previous one. If the group reads as that already, nothing changes
      * @param ifVersion as for {@link #activate}
      */
     public CompletableFuture<Long> rollBack(@Nullable Long to, @Nullable Long ifVersion) {
@@ -164,8 +165,10 @@ public final class GroupAdmin {
             long from = ifVersion != null
                     ? ifVersion
                     : States.currentVersion(members.get(0)).getNumber();
-            return submit(Groups.names(members), VersionAdmin.rollback(from, to, keepPatches))
-                    .thenCompose(state -> awaitServed(state, from + 1));
+            Command.Builder command = VersionAdmin.rollback(from, to, keepPatches);
+            return members.stream().allMatch(member -> RollbackRules.isDone(member, command.build()))
+                    ? awaitServed(members, from)
+                    : submit(Groups.names(members), command).thenCompose(state -> awaitServed(state, from + 1));
         });
     }
 
@@ -227,7 +230,10 @@ public final class GroupAdmin {
     }
 
     private CompletableFuture<Long> awaitServed(ClusterState changed, long version) {
-        List<Dataset> members = members(changed);
+        return awaitServed(members(changed), version);
+    }
+
+    private CompletableFuture<Long> awaitServed(List<Dataset> members, long version) {
         long offset = States.newestVersion(members.get(0)).getActivatedOffset() + 1;
         return admin.awaitState(
                         state -> members.stream().allMatch(member -> States.served(state, member.getId(), offset)),

@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.Groups;
 import dev.tarn.protocol.rules.KeptVersions;
+import dev.tarn.protocol.rules.RollbackRules;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -106,17 +107,30 @@ public final class VersionAdmin {
         });
     }
 
-    /** Serves a kept version again, or else undoes the latest push or patch, and completes with the new number. */
+    /**
+     * Serves a kept version again, or else undoes the latest push or patch, and completes with the new number. If the dataset reads as
+     * {@code to} already, nothing changes, and it completes with the present number.
+     */
     public CompletableFuture<Long> rollBack(@Nullable Long to) {
         return rollBack(to, false);
     }
 
     /** With {@code keepPatches} it undoes the full push, and the served patches stay on top. */
     public CompletableFuture<Long> rollBack(@Nullable Long to, boolean keepPatches) {
-        return describe().thenCompose(dataset -> {
-            long from = States.currentVersion(dataset).getNumber();
-            return admin.change(dataset, rollback(from, to, keepPatches)).thenCompose(changed -> awaitServed(from + 1));
-        });
+        Predicate<Dataset> isDone = dataset -> RollbackRules.isDone(
+                dataset,
+                rollback(States.currentVersion(dataset).getNumber(), to, keepPatches)
+                        .build());
+        return describe()
+                // No controller confirms that it is done already, so the state must be proven to be current.
+                .thenCompose(seen -> isDone.test(seen) ? describeCurrent() : completedFuture(seen))
+                .thenCompose(dataset -> {
+                    long from = States.currentVersion(dataset).getNumber();
+                    return isDone.test(dataset)
+                            ? awaitServed(from)
+                            : admin.change(dataset, rollback(from, to, keepPatches))
+                                    .thenCompose(changed -> awaitServed(from + 1));
+                });
     }
 
     /** For a request that names no version, and may be a retry. It fails with CONFLICT if a rollback made the served version. */
@@ -186,12 +200,19 @@ public final class VersionAdmin {
     }
 
     private CompletableFuture<Dataset> describe() {
-        return admin.describe(name).thenApply(dataset -> {
-            if (ifVersion != null) {
-                States.requireVersion(dataset, ifVersion);
-            }
-            return dataset;
-        });
+        return admin.describe(name).thenApply(this::requireVersion);
+    }
+
+    private CompletableFuture<Dataset> describeCurrent() {
+        return admin.currentState(Duration.ofMillis(TarnClient.CONNECT_TIMEOUT_MS))
+                .thenApply(state -> requireVersion(States.requireDataset(state, name, 0)));
+    }
+
+    private Dataset requireVersion(Dataset dataset) {
+        if (ifVersion != null) {
+            States.requireVersion(dataset, ifVersion);
+        }
+        return dataset;
     }
 
     private CompletableFuture<Dataset> submit(Dataset dataset, Command.Builder command) {

@@ -161,6 +161,10 @@ final class JudgedDataset {
                 && (data.restores() != null || schemas.get(served.name()) == columns.changes());
     }
 
+    List<Long> listed() {
+        return listed.now();
+    }
+
     List<Long> listedBefore(long number) {
         return listed.before(number);
     }

@@ -167,7 +167,7 @@ final class LifecycleUser {
 
     private void beginCommand() {
         datasets.forEach(each -> each.wayBack.begin(
-                world.scheduler.nowMs(), !each.oracle.writes().isEmpty()));
+                world.scheduler.nowMs(), !each.oracle.writes().isEmpty(), each.listed()));
     }
 
     private void writeSome(JudgedDataset dataset) {

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The {@link LifecycleUser}'s commands that make a version. Each goes to one dataset, or to both while they are a group. */
 final class UserRollouts {
@@ -294,10 +296,17 @@ final class UserRollouts {
         world.scheduler.note(() -> "user: rolls %s back (--to %s, --keep-patches %s), and expects %s"
                 .formatted(one.name, to, keepPatches, targets.values()));
         boolean kept = isKept(targets);
-        var command = grouped
+        Supplier<CompletableFuture<Long>> send = () -> grouped
                 ? group.rollBack(to, null, keepPatches)
                 : admin.versions(one.name, WAIT).rollBack(to, keepPatches);
+        var command = send.get();
         judgeRollback(one, command, targets, kept, keepPatches);
+        // A target beneath further patches stays a version of its own, and may retire at any time.
+        if (to != null && calm && !keepPatches && command.state() == Future.State.SUCCESS) {
+            assertThat(commands.attempt("repeated rollback", send.get(), true))
+                    .as("the version of a rollback that is run again")
+                    .contains(command.resultNow());
+        }
     }
 
     /** It must succeed if the manual's target was kept, and be refused if not. */
@@ -318,9 +327,17 @@ final class UserRollouts {
                 party(one),
                 each -> keepPatches ? reached.get(each).rows.withPatchesOf(each.current()) : reached.get(each).rows);
         boolean beneath = party(one).stream().anyMatch(each -> !next.get(each).equals(reached.get(each).rows));
+        boolean changesNothing =
+                party(one).stream().allMatch(each -> next.get(each).equals(each.current()));
+        long before = one.number();
         Optional<Long> number =
                 change(beneath ? "rollback beneath patches" : "rollback", one, command, next::get, false);
-        if (number.isPresent()) {
+        if (number.equals(Optional.of(before))) {
+            assertThat(changesNothing)
+                    .as("whether a rollback that made no version names the served rows")
+                    .isTrue();
+            commands.count("rollback that would change nothing");
+        } else if (number.isPresent()) {
             reached.forEach((each, target) -> {
                 each.wayBack.endAtRetiredPush(each.listedBefore(number.get()));
                 if (beneath) {
@@ -329,10 +346,6 @@ final class UserRollouts {
                     each.wayBack.rollBack(number.get(), target);
                 }
             });
-        } else if (party(one).stream().allMatch(each -> next.get(each).equals(each.current()))
-                && command.exceptionNow().getMessage().contains("already reads as")) {
-            // With its patches kept, the target is what is served.
-            commands.count("rollback that would change nothing");
         } else if (calm
                 && isKept(targets)
                 && party(one).stream().allMatch(each -> !keepPatches || takesPatches(each, next.get(each)))) {

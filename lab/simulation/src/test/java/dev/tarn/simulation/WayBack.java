@@ -1,7 +1,10 @@
 package dev.tarn.simulation;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tarn.simulation.Oracle.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +58,7 @@ final class WayBack {
 
     private long commandMs;
     private boolean streamed;
+    private Set<Long> listedPushes = Set.of();
 
     WayBack(int keep, long retireMs) {
         this.keep = keep;
@@ -68,9 +72,13 @@ final class WayBack {
     }
 
     /** A command begins, on a dataset that has or hasn't taken streamed writes. */
-    void begin(long nowMs, boolean hasWrites) {
+    void begin(long nowMs, boolean hasWrites, List<Long> listed) {
         commandMs = nowMs;
         streamed = hasWrites;
+        listedPushes = all.stream()
+                .filter(kept -> listed.contains(kept.number))
+                .map(kept -> kept.push)
+                .collect(toSet());
     }
 
     void push(long number, Version rows) {
@@ -173,8 +181,9 @@ final class WayBack {
     }
 
     private void serve(long number, Served next, Predicate<Served> leftBehind) {
-        current().replacedMs = commandMs;
-        current().streamed = streamed;
+        Served replaced = current();
+        replaced.replacedMs = commandMs;
+        replaced.streamed = streamed;
         path.removeIf(leftBehind);
         path.add(next);
         all.remove(next);
@@ -185,7 +194,16 @@ final class WayBack {
 
         Set<Long> pushes = new HashSet<>();
         int beside = 0;
-        for (Served earlier : all.reversed()) {
+        Set<Long> unrejected = path.reversed().stream()
+                .takeWhile(earlier -> earlier == next
+                        || earlier.push == replaced.push
+                        || (listedPushes.contains(earlier.push) && earlier.hasRows()))
+                .map(earlier -> earlier.push)
+                .collect(toSet());
+        List<Served> rejectedLast = all.reversed().stream()
+                .sorted(Comparator.comparing(earlier -> earlier != replaced && !unrejected.contains(earlier.push)))
+                .toList();
+        for (Served earlier : rejectedLast) {
             earlier.promised &= !earlier.repeated
                     && (pushes.add(earlier.push)
                             ? pushes.size() <= keep

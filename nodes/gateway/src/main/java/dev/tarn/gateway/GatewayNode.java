@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.GatewayLimits;
@@ -19,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
 public final class GatewayNode implements RunningNode {
@@ -28,6 +31,7 @@ public final class GatewayNode implements RunningNode {
     private final ClusterDatasets datasets;
     private final Listeners listeners;
     private final ServerWatch servers;
+    private final ServerWatch standIns;
 
     private GatewayNode(ClusterConfig cluster, String region, MeterRegistry metrics) {
         transport = new NettyTransport(cluster, 1);
@@ -37,6 +41,12 @@ public final class GatewayNode implements RunningNode {
         datasets = new ClusterDatasets(client);
         servers = new ServerWatch(transport.loop(), transport, client.admin()::state);
         servers.start();
+        Set<String> withGateways = cluster.nodes().stream()
+                .filter(node -> node.role() == Role.GATEWAY)
+                .map(NodeConfig::region)
+                .collect(toSet());
+        standIns = ServerWatch.ofStandIns(transport.loop(), transport, client.admin()::state, region, withGateways);
+        standIns.start();
         listeners = new Listeners(
                 lanes.shareThreads(), datasets, CallerSocket::new, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
     }
@@ -70,6 +80,11 @@ public final class GatewayNode implements RunningNode {
     @Override
     public boolean ready() {
         return servers.reachesAServer();
+    }
+
+    @Override
+    public boolean drained() {
+        return standIns.reachesAServer();
     }
 
     @Override

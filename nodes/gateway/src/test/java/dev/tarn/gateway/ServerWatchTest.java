@@ -18,17 +18,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ServerWatchTest implements Transport {
     private final VirtualLoop loop = new VirtualLoop();
     private final Set<String> answering = new HashSet<>();
 
-    @Test
-    void aGatewayIsReadyWhileSomeServerOfAnyRegionAnswers() {
-        ClusterState.Builder state = ClusterState.newBuilder();
+    private final ClusterState.Builder state = ClusterState.newBuilder();
+
+    @BeforeEach
+    void addRegions() {
         for (String region : List.of("east", "west")) {
-            state.putRegions(region, Region.getDefaultInstance());
+            setDrained(region, false);
             for (int i = 0; i < 10; i++) {
                 String name = region + i;
                 Servers.put(
@@ -41,6 +43,45 @@ class ServerWatchTest implements Transport {
                                 .build());
             }
         }
+    }
+
+    private void setDrained(String region, boolean drained) {
+        state.putRegions(
+                region, Region.newBuilder().setTerm(1).setDrained(drained).build());
+    }
+
+    @Test
+    void aDrainedGatewayGivesUpItsCallersOnlyWhileAnotherRegionCanTakeThem() {
+        answering.addAll(List.of("east0", "west9"));
+        Set<String> withGateways = new HashSet<>(List.of("east", "west"));
+        ServerWatch standIns = ServerWatch.ofStandIns(loop, this, state::build, "east", withGateways);
+        standIns.start();
+        loop.runFor(5000);
+        assertThat(standIns.reachesAServer()).isFalse();
+
+        setDrained("east", true);
+        loop.runUntil(3000, standIns::reachesAServer);
+        answering.remove("west9");
+        loop.runFor(10_000);
+        assertThat(standIns.reachesAServer())
+                .as("with west lost, which the state doesn't show")
+                .isFalse();
+
+        answering.add("west9");
+        loop.runUntil(3000, standIns::reachesAServer);
+        setDrained("west", true);
+        assertThat(standIns.reachesAServer()).as("with no healthy region").isFalse();
+        setDrained("west", false);
+        withGateways.remove("west");
+        assertThat(standIns.reachesAServer()).as("with no other gateway").isFalse();
+        withGateways.add("west");
+        assertThat(standIns.reachesAServer()).isTrue();
+        setDrained("east", false);
+        assertThat(standIns.reachesAServer()).as("once it is restored").isFalse();
+    }
+
+    @Test
+    void aGatewayIsReadyWhileSomeServerOfAnyRegionAnswers() {
         ServerWatch watch = new ServerWatch(loop, this, state::build);
         watch.start();
         loop.runFor(5000);

@@ -52,7 +52,7 @@ final class Gateways {
                             .context()
                             .getSocketFactory()
                             .createSocket(plain, gateway.host(), gateway.metricsPort(), true);
-            socket.getOutputStream().write("GET /ready HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+            socket.getOutputStream().write("GET /ready?ignore=drain HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
             return !new String(socket.getInputStream().readNBytes(NOT_READY.length()), US_ASCII).equals(NOT_READY);
         } catch (IOException failure) {
             if (plain.isConnected() && failure instanceof SocketTimeoutException) {

@@ -95,7 +95,7 @@ public final class LocalNode {
     }
 
     public boolean isReady() {
-        return isUp() && fetch("/ready").isPresent();
+        return isUp() && fetch("/ready?ignore=drain").isPresent();
     }
 
     /** In Prometheus's text format; empty if the node doesn't answer. */

@@ -399,6 +399,7 @@ public final class Groups {
                 .setFirstNumber(lead.getFirstNumber())
                 .setGroupNumber(lead.getGroupNumber())
                 .clearFormer()
+                .clearNumbers()
                 .setPushId(current.getPushId())
                 .clearPatches()
                 .addAllPatches(current.getPatchesList())

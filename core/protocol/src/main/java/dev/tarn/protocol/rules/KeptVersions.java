@@ -1,5 +1,7 @@
 package dev.tarn.protocol.rules;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tarn.proto.Dataset;
@@ -121,7 +123,7 @@ public final class KeptVersions {
         }
     }
 
-    /** Of versions that are alike, the newest stays. So does the one that the current one has just replaced. */
+    /** Of versions that are alike, the newest stays. So does the one that the current one has just replaced. Rejected pushes go before others. */
     static void evict(Dataset.Builder dataset) {
         long swappedOut = predecessorAlike(dataset)
                 .filter(unused -> !States.currentVersion(dataset).hasFormer())
@@ -154,9 +156,17 @@ public final class KeptVersions {
         Version newer = States.currentVersion(dataset);
         // After a rollback, the patches of the rejected push are newer than those that can still be undone.
         long servedPlace = place(dataset, States.currentVersion(dataset));
+        Set<Long> unrejected = RollbackRules.earlierPushes(dataset)
+                .map(version -> place(dataset, version))
+                .collect(toSet());
+        // Replicas that lag still serve the version that a rollback has just rejected.
+        long replaced =
+                dataset.getVersions(Math.max(0, dataset.getVersionsCount() - 2)).getNumber();
         List<Version> byWorth = Lists.reverse(dataset.getVersionsList()).stream()
                 .filter(version -> !heldTwins.contains(version.getNumber()))
-                .sorted(Comparator.comparing(version -> place(dataset, version) != servedPlace))
+                .sorted(Comparator.comparing((Version version) -> place(dataset, version) != servedPlace)
+                        .thenComparing(version ->
+                                version.getNumber() != replaced && !unrejected.contains(place(dataset, version))))
                 .toList();
         for (Version version : byWorth) {
             long place = place(dataset, version);

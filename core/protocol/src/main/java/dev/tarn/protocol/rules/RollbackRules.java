@@ -196,6 +196,19 @@ public final class RollbackRules {
         return target;
     }
 
+    /**
+     * Whether a rollback names what all regions are to serve already, as when it is run again. Its sender then only waits. A controller
+     * refuses such a command, since a sender of release 0.5.0 would wait for a new number.
+     */
+    public static boolean isDone(Dataset dataset, Command command) {
+        Version current = States.currentVersion(dataset);
+        return command.hasRollBackTo()
+                && command.getRollBackFrom() == current.getNumber()
+                && !dataset.hasCanary()
+                && (VersionRules.numbers(current).contains(command.getRollBackTo())
+                        || changesNothing(dataset.toBuilder(), command));
+    }
+
     /** For a rollback that names its target. Each new version would push an older one out. */
     static boolean changesNothing(Dataset.Builder dataset, Command command) {
         Version current = States.currentVersion(dataset);
@@ -264,6 +277,11 @@ public final class RollbackRules {
                         Optional.of(States.currentVersion(dataset)), Optional::isPresent, last -> last.flatMap(step))
                 .limit(dataset.getVersionsCount())
                 .map(Optional::get);
+    }
+
+    /** The versions to which rollbacks of one full push after another would lead. */
+    static Stream<Version> earlierPushes(Dataset.Builder dataset) {
+        return goingBack(dataset, version -> previousPush(dataset, version)).skip(1);
     }
 
     static Optional<Version> previousPush(Dataset.Builder dataset) {

@@ -28,6 +28,9 @@ public final class VersionRules {
     /** So that a pusher can still learn what became of its push. */
     private static final int ENDED_PUSHES_KEPT = 8;
 
+    /** So that a rollback which is run again finds its target served. */
+    private static final int EARLIER_NUMBERS_KEPT = 8;
+
     private VersionRules() {}
 
     /** Whether the push, and all that were released together with it, can be served now. */
@@ -206,17 +209,34 @@ public final class VersionRules {
 
     /** Makes a kept version current again, as the successor of the newest. It then has only its new number. */
     static Version restore(Dataset.Builder dataset, long offset, Version kept, Version newest) {
-        Version restored =
-                numbered(kept.toBuilder().setRollback(true).clearFormer().clearReplacedHeartbeats(), offset, newest);
+        Version.Builder renumbered =
+                numbered(kept.toBuilder().setRollback(true).clearFormer().clearReplacedHeartbeats(), offset, newest)
+                        .toBuilder();
+        // Without a place it may be of a format whose commands every node folds for itself.
+        if (kept.hasPlace()) {
+            List<Long> had = numbers(kept);
+            renumbered
+                    .addAllNumbers(had.subList(Math.max(0, had.size() - EARLIER_NUMBERS_KEPT), had.size()))
+                    .addNumbers(renumbered.getNumber());
+        }
+        Version restored = renumbered.build();
         dataset.removeVersions(dataset.getVersionsList().indexOf(kept));
         dataset.addVersions(restored);
         return restored;
+    }
+
+    /** The numbers under which the version has been served, with its present one last. */
+    static List<Long> numbers(Version version) {
+        boolean areItsOwn = version.getNumbersCount() > 0
+                && version.getNumbers(version.getNumbersCount() - 1) == version.getNumber();
+        return areItsOwn ? version.getNumbersList() : List.of(version.getNumber());
     }
 
     static Version numbered(Version.Builder version, long offset, Version before) {
         List<Long> minPosition = highest(version.getMinPositionList(), before.getMinPositionList());
         return version.setNumber(before.getNumber() + 1)
                 .setActivatedOffset(offset)
+                .clearNumbers()
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
                 .build();

@@ -9,6 +9,7 @@ import dev.tarn.proto.VersionHold;
 import dev.tarn.protocol.batch.KeySketch;
 import dev.tarn.protocol.control.States;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -196,8 +197,31 @@ class KeptVersionsTest {
         assertThat(tarn.rollBack("a")).isEqualTo("older");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 4", "true, 0"})
+    void aRejectedPushIsGivenUpBeforeAnOlderGoodOne(boolean grouped, int patches) {
+        tarn = new Operator(ControlFold.FORMAT, DatasetSpec.newBuilder().setKeep(3));
+        if (grouped) {
+            tarn.createGroup();
+        }
+        BiConsumer<String, Long> push = grouped ? tarn::rollOut : (rows, asOfMs) -> tarn.push("a", rows, asOfMs);
+        push.accept("older", 50L);
+        push.accept("good", 100L);
+        push.accept("bad", 200L);
+        tarn.rollBack("a");
+        patch(patches);
+        assertThat(keptRows()).contains("bad");
+
+        push.accept("tonight", 300L);
+
+        assertThat(keptRows()).doesNotContain("bad");
+        assertThat(tarn.rollBack("a")).startsWith("good");
+        tarn.rollBack("a", command -> command.setKeepsPatches(patches > 0));
+        assertThat(tarn.served("a")).startsWith("older");
+    }
+
     @Test
-    void soItDoesToAPushThatAGroupHasRenumbered() {
+    void aRollbackByNameKeepsTheWayBackToAPushThatAGroupHasRenumbered() {
         pushGoodAndBad();
         tarn.rollBack("a");
         tarn.createGroup();

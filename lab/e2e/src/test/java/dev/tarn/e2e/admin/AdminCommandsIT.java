@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.local.LocalNode;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +103,34 @@ class AdminCommandsIT {
         assertThat(regions.at("/2/drained/0").asText()).isEqualTo("west-server-4");
         assertFails("north", "region", "drain", "north");
         assertFails("no server named ghost", "server", "remove", "ghost");
+    }
+
+    @Test
+    void aDrainedRegionsGatewayTurnsItsLoadBalancerAwayButNotARollout() {
+        LocalNode gateway = cluster.local().node("east-gateway-1");
+        cluster.tarn("region", "drain", "east");
+        try {
+            await().atMost(Duration.ofSeconds(30))
+                    .untilAsserted(() -> assertThat(ask(gateway, "/ready")).isEqualTo("503 drained\n"));
+            assertThat(ask(gateway, "/ready?ignore=drain")).isEqualTo("200 ready\n");
+            assertThat(ask(cluster.local().node("west-gateway-1"), "/ready")).isEqualTo("200 ready\n");
+            assertThat(gateway.isReady()).isTrue();
+            assertThat(gateway.metrics().orElseThrow()).containsPattern("tarn_ready\\{.*} 1");
+        } finally {
+            cluster.tarn("region", "restore", "east");
+        }
+        await().atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(ask(gateway, "/ready")).isEqualTo("200 ready\n"));
+    }
+
+    private static String ask(LocalNode node, String path) {
+        URI uri = URI.create(
+                node.scheme() + node.config().listen() + ":" + node.config().metricsPort() + path);
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            var reply = http.sendAsync(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString())
+                    .join();
+            return reply.statusCode() + " " + reply.body();
+        }
     }
 
     private void assertFails(String message, String... args) {

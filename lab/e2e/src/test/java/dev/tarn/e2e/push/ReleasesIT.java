@@ -60,6 +60,15 @@ class ReleasesIT {
         assertThat(cluster.tarn("rollback", name, "--to", "1").get("version").asInt())
                 .isEqualTo(4);
         assertThat(read(west, ReadOptions.in(session))).isEqualTo("4: monday streamed");
+
+        for (String sameRows : List.of("1", "4")) {
+            assertThat(cluster.tarn("rollback", name, "--to", sameRows))
+                    .hasToString("{\"version\":4,\"push_undone\":false,\"patches_undone\":0}");
+        }
+        push("thursday");
+        assertThat(cluster.run("rollback", name, "--to", "1").exitCode())
+                .as("the exit code of a retry that comes after a newer push")
+                .isOne();
     }
 
     @Test

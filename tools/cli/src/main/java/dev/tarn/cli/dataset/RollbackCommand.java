@@ -26,7 +26,10 @@ public final class RollbackCommand extends AdminCommand {
     @Parameters(paramLabel = "NAME", description = "The dataset, or a group.")
     String name;
 
-    @Option(names = "--to", paramLabel = "VERSION", description = "Serve this one of `tarn versions` instead.")
+    @Option(
+            names = "--to",
+            paramLabel = "VERSION",
+            description = "Serve this one of `tarn versions` instead. This is safe to repeat.")
     @Nullable
     Long to;
 
@@ -59,8 +62,11 @@ public final class RollbackCommand extends AdminCommand {
         String served = to != null ? "version " + to : push ? "the previous push" : "the same full push";
         print(
                 Output.object().put("version", version).put("push_undone", push).put("patches_undone", patches),
-                "All regions serve %s of %s as version %d.%s"
-                        .formatted(served, name, version, aboutPatches(push, patches)));
+                version == from
+                        ? "All regions already serve %s of %s as version %d. Nothing was changed."
+                                .formatted(served, name, version)
+                        : "All regions serve %s of %s as version %d.%s"
+                                .formatted(served, name, version, aboutPatches(push, patches)));
     }
 
     private record Undone(boolean push, long patches) {}

@@ -43,6 +43,7 @@ public final class MonitoringServer implements Closeable {
     private final @Nullable MonitoringTls tls;
     private final HttpServer http;
     private volatile BooleanSupplier ready = () -> false;
+    private volatile BooleanSupplier drained = () -> false;
 
     MonitoringServer(NodeConfig node, @Nullable SecurityConfig security) {
         this(
@@ -87,6 +88,10 @@ public final class MonitoringServer implements Closeable {
         this.ready = ready;
     }
 
+    void setDrained(BooleanSupplier drained) {
+        this.drained = drained;
+    }
+
     @Override
     public void close() {
         http.stop(0);
@@ -124,8 +129,16 @@ public final class MonitoringServer implements Closeable {
                 }
                 case "/live" -> reply(exchange, HTTP_OK, "live\n");
                 case "/ready" -> {
-                    boolean isReady = ready.getAsBoolean();
-                    reply(exchange, isReady ? HTTP_OK : HTTP_UNAVAILABLE, isReady ? "ready\n" : "not ready\n");
+                    // A restart or a rollout asks only whether the node works.
+                    boolean heedsDrain =
+                            !"ignore=drain".equals(exchange.getRequestURI().getQuery());
+                    if (!ready.getAsBoolean()) {
+                        reply(exchange, HTTP_UNAVAILABLE, "not ready\n");
+                    } else if (heedsDrain && drained.getAsBoolean()) {
+                        reply(exchange, HTTP_UNAVAILABLE, "drained\n");
+                    } else {
+                        reply(exchange, HTTP_OK, "ready\n");
+                    }
                 }
                 case null, default -> reply(exchange, HTTP_NOT_FOUND, "Try /metrics, /live or /ready\n");
             }

@@ -82,6 +82,7 @@ public abstract class NodeCommand extends Subcommand {
         MonitoringServer monitoring = monitors.register(new MonitoringServer(node, cluster.security()));
         RunningNode started = starter.start(cluster, node, monitoring.registry());
         Scheduling.rankByName();
+        monitoring.setDrained(started::drained);
         monitoring.setReadiness(started::ready);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
         enrolment.keepNotes();
