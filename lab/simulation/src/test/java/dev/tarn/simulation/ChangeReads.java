@@ -11,12 +11,14 @@ import dev.tarn.embedded.ChangeListener;
 import dev.tarn.embedded.Row;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
+import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,6 +65,7 @@ final class ChangeReads {
         consumers.add(new Consumer(0, 1, 150));
         consumers.add(new Consumer(0, 1, 12_000));
         IntStream.range(0, parts).forEach(part -> consumers.add(new Consumer(part, parts, 1_500)));
+        consumers.add(new Consumer(0, 1, 100).dyingAtPatches());
         consumers.forEach(Consumer::poll);
         reads.embedded.listen(mirror);
         watch();
@@ -128,11 +131,21 @@ final class ChangeReads {
         private boolean resetSinceEarlier;
         private int lives;
         private String failure = "";
+        private boolean diesAtPatches;
+
+        /** The version that it is down for, or -1. */
+        private long diedAt = -1;
 
         Consumer(int part, int parts, long longestPauseMs) {
             this.part = part;
             this.parts = parts;
             this.longestPauseMs = longestPauseMs;
+        }
+
+        /** It applies a new version's rows, dies before it saves their token, and is back only once that version has been replaced. */
+        Consumer dyingAtPatches() {
+            diesAtPatches = true;
+            return this;
         }
 
         String name() {
@@ -143,7 +156,17 @@ final class ChangeReads {
             if (ended) {
                 return;
             }
-            if (!reads.isStopped() && world.oneIn(25)) {
+            if (diedAt >= 0) {
+                Version current = States.currentVersion(reads.dataset());
+                if (current.getNumber() <= diedAt && !reads.isStopped()) {
+                    world.scheduler.after(WATCH_MS, this::poll);
+                    return;
+                }
+                done.add(current.getRollback() ? "unsaved answer that was rolled back" : "unsaved answer");
+                diedAt = -1;
+                lives++;
+            }
+            if (!diesAtPatches && !reads.isStopped() && world.oneIn(25)) {
                 // Unless it saves its rows together with its token, it comes back with newer rows.
                 boolean together = resetSinceEarlier || world.oneIn(2);
                 saved = together
@@ -209,6 +232,15 @@ final class ChangeReads {
             int partitions = Partitions.count(reads.dataset());
             if (partitions > saved.partitions && !changes.reset()) {
                 done.add("growth without a reset");
+            }
+            if (diesAtPatches
+                    && !reads.isStopped()
+                    && !changes.reset()
+                    && changes.version() > saved.version
+                    && !told.isEmpty()) {
+                saved = new Saved(saved.token, rows, saved.version, saved.freshAsOfMs, saved.partitions);
+                diedAt = changes.version();
+                return;
             }
             saved = new Saved(changes.next(), rows, changes.version(), freshAsOfMs, partitions);
             resetSinceEarlier |= changes.reset();

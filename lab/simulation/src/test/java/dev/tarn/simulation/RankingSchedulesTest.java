@@ -45,6 +45,7 @@ class RankingSchedulesTest {
                             "changes with more",
                             "consumer that resumes",
                             "token that is older than its rows",
+                            "unsaved answer that was rolled back",
                             "reset")
                     .contains(
                             "new version without a reset", "erased row that a consumer had", "growth without a reset");

@@ -181,6 +181,7 @@ public final class ChangeCall {
                     .setPart(next.getPart())
                     .setParts(next.getParts())
                     .addAllLayers(next.getLayersList())
+                    .setSnapshotLayers(next.getSnapshotLayers())
                     .setCursor(next.getCursors(index))
                     .build();
         }

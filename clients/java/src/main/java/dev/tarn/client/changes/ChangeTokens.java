@@ -91,6 +91,7 @@ final class ChangeTokens {
                 .orElseThrow();
         ChangeToken.Builder shortened =
                 token.clone().clearLayers().addAllLayers(token.getLayersList().subList(done, token.getLayersCount()));
+        shortened.setSnapshotLayers(Math.max(0, token.getSnapshotLayers() - done));
         shortened.getCursorsBuilderList().forEach(cursor -> cursor.setLayersDone(cursor.getLayersDone() - done));
         return Base64.getUrlEncoder()
                 .withoutPadding()
@@ -109,7 +110,7 @@ final class ChangeTokens {
     /** At the start of a snapshot of the same part. */
     static ChangeToken.Builder afresh(ChangeToken before, Dataset dataset) {
         ChangeToken.Builder token = at(before, dataset).clearLayers().clearCursors();
-        token.addAllLayers(RowChanges.allLayers(token.getRows()));
+        token.addAllLayers(RowChanges.allLayers(token.getRows())).setSnapshotLayers(token.getLayersCount());
         if (before.getDatasetId() == 0
                 || !isCoveredBy(before, dataset)
                 || before.getLossesAccepted() != dataset.getLossesAccepted()) {

@@ -125,13 +125,17 @@ public final class RowChanges {
                 .findFirst();
         boolean isKept = States.withFormer(dataset).stream()
                 .anyMatch(kept -> kept.getPatchesList().contains(layer));
-        // An erased prefix's keys are sought only in the version's own layers, and a rewrite has dropped them from this
-        // one.
-        boolean mayLackErased = dataset.getSpec().getPlacingColumns() > 0
-                && States.push(dataset, layer)
-                        .filter(patch -> patch.getStoredAs() != 0)
-                        .isPresent();
-        return merge.or(() -> Optional.of(layer).filter(own -> isKept && !mayLackErased));
+        // The merge doesn't show that a rewrite had left an erased prefix's keys out of this patch.
+        boolean mayLackErased =
+                dataset.getSpec().getPlacingColumns() > 0 && dataset.hasLedger() && mayBeRewritten(dataset, layer);
+        return merge.filter(unused -> !mayLackErased)
+                .or(() -> Optional.of(layer).filter(own -> isKept));
+    }
+
+    public static boolean mayBeRewritten(Dataset dataset, long patch) {
+        return States.push(dataset, patch)
+                .map(listed -> listed.getStoredAs() != 0)
+                .orElse(true);
     }
 
     private static List<Long> merges(Dataset dataset, long patch) {

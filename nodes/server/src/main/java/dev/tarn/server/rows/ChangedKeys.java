@@ -126,6 +126,7 @@ public final class ChangedKeys {
             if (chunk.end().completeAt() > state.position()) {
                 throw new TarnException(ErrorCode.UNAVAILABLE, "The stream was compacted while it was read");
             }
+            noteGap(cursor, chunk.end().completeAt());
             long end = Math.min(chunk.to(), state.position());
             long last = cursor.getPosition();
             for (StreamEntry entry : chunk.entries(CHANGES)) {
@@ -134,16 +135,29 @@ public final class ChangedKeys {
                     break;
                 }
                 last = entry.offset();
-                if (!propose(entry, cursor.getErasuresFrom(), out)) {
+                if (!propose(entry, cursor, out)) {
                     return false;
                 }
             }
             cursor.setPosition(end);
+            if (end >= cursor.getGap().getUntil()) {
+                cursor.clearGap();
+            }
         }
         return true;
     }
 
-    private boolean propose(StreamEntry entry, long erasuresFrom, Proposals out) {
+    private static void noteGap(ChangeCursor.Builder cursor, long completeAt) {
+        long from = Math.max(cursor.getPosition(), cursor.getErasuresFrom());
+        if (completeAt > from) {
+            ChangeCursor.Gap earlier = cursor.getGap();
+            cursor.setGap(ChangeCursor.Gap.newBuilder()
+                    .setFrom(cursor.hasGap() ? Math.min(earlier.getFrom(), from) : from)
+                    .setUntil(Math.max(earlier.getUntil(), completeAt)));
+        }
+    }
+
+    private boolean propose(StreamEntry entry, ChangeCursor.Builder cursor, Proposals out) {
         if (entry.kind() != Kind.ERASURE) {
             // Else a later put or delete proposes it, before the consumer is said to have caught up.
             long last = layers.stream().offsetOf(entry.key());
@@ -152,13 +166,16 @@ public final class ChangedKeys {
             }
             return true;
         }
-        if (entry.offset() < erasuresFrom || !StreamErasures.erases(entry) || StoredWrites.number(entry) == 0) {
+        if (entry.offset() < cursor.getErasuresFrom()
+                || !StreamErasures.erases(entry)
+                || StoredWrites.number(entry) == 0) {
             return true;
         }
         KeyPrint.Builder print = KeyPrint.newBuilder()
                 .setScreen(Longs.fromByteArray(entry.key()))
                 .setDigest(StoredWrites.number(entry));
-        return out.addErasure(print.build(), entry.offset());
+        boolean mayRepeatDropped = entry.offset() < cursor.getGap().getUntil();
+        return out.addErasure(print.build(), mayRepeatDropped ? cursor.getGap().getFrom() : entry.offset());
     }
 
     private void stepInLayer(ChangeCursor.Builder cursor, long name, Proposals out) {

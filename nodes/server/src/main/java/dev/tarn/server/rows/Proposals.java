@@ -34,7 +34,11 @@ public abstract class Proposals {
     /** Gets each key once in a step. */
     protected abstract void take(byte[] key);
 
-    /** The print is a key's or a prefix's. False if the consumer can't be told which rows are gone. */
+    /**
+     * The print is a key's or a prefix's. False if the consumer can't be told which rows are gone.
+     *
+     * @param offset the lowest at which the consumer may have missed this erasure
+     */
     protected abstract boolean addErasure(KeyPrint print, long offset);
 
     protected abstract boolean isFull();

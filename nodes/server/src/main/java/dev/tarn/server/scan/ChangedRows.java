@@ -15,6 +15,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.RowChanges;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.ListedKeys;
 import dev.tarn.records.DatasetCodec;
@@ -75,13 +76,28 @@ final class ChangedRows extends Proposals {
     Filled fill() {
         Optional<ChangeCursor> next = keys.step(call.getCursor(), call.getLayersList(), this);
         keys.requireUnchanged();
-        next.ifPresentOrElse(
-                cursor -> {
-                    long reached = Math.max(floor, cursor.getFloor());
-                    page.setCursor(cursor.toBuilder().setFloor(reached > cursor.getPosition() ? reached : 0));
-                },
-                page::clearRows);
+        next.filter(_ -> !mayLackErasedKeys())
+                .ifPresentOrElse(
+                        cursor -> {
+                            long reached = Math.max(floor, cursor.getFloor());
+                            page.setCursor(cursor.toBuilder().setFloor(reached > cursor.getPosition() ? reached : 0));
+                        },
+                        page::clearRows);
         return new Filled(page.setRowBytes(bytes).build(), Math.max(bytes, bytesRead()));
+    }
+
+    /**
+     * An erased prefix's keys are sought only in the layers that are served at that time. So the consumer may still hold those of a patch
+     * that it has yet to go through, and a rewrite of that patch has left them out.
+     */
+    private boolean mayLackErasedKeys() {
+        Dataset now = known.get();
+        return placement.columns() > 0
+                && now.hasLedger()
+                && call.getLayersList().stream()
+                        .skip(Math.max(
+                                call.getSnapshotLayers(), call.getCursor().getLayersDone()))
+                        .anyMatch(patch -> RowChanges.mayBeRewritten(now, patch));
     }
 
     @Override
