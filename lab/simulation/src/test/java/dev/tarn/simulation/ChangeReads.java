@@ -41,6 +41,7 @@ final class ChangeReads {
 
     private final World world;
     private final UserReads reads;
+    private final String readerRegion;
     private final Multiset<String> done;
     private final List<Consumer> consumers = new ArrayList<>();
     private final Mirror mirror = new Mirror();
@@ -57,7 +58,8 @@ final class ChangeReads {
     /** What a consumer saves after an answer. */
     private record Saved(String token, Map<String, Held> rows, long version, long freshAsOfMs, int partitions) {}
 
-    ChangeReads(World world, UserReads reads, Multiset<String> done) {
+    ChangeReads(World world, UserReads reads, String readerRegion, Multiset<String> done) {
+        this.readerRegion = readerRegion;
         this.world = world;
         this.reads = reads;
         this.done = done;
@@ -104,11 +106,23 @@ final class ChangeReads {
                         .map(consumer -> consumer.name() + " has not caught up: " + consumer.failure)
                         .findFirst());
         reads.judge.check();
+        // The listener follows its region's canary, and consumers never do.
+        Version canary = reads.dataset().getCanary();
+        boolean onTrial = canary.getCanaryRegion().equals(readerRegion);
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
-            var rows = byKey(consumers.getFirst().saved.rows.values());
-            return Optional.of("The listener has " + mirror.rows + ", and a consumer " + rows)
+            var rows = onTrial
+                    ? mirror.readAll()
+                    : byKey(consumers.getFirst().saved.rows.values());
+            return Optional.of("The listener has " + mirror.rows + ", and not " + rows)
                     .filter(_ -> !rows.equals(mirror.rows));
         });
+        if (onTrial) {
+            reads.judge.add(
+                    new Judge.Answer(
+                            "the listener", false, canary.getNumber(), null, mirror.rows, quietMs, (_, _) -> false),
+                    0);
+            reads.judge.check();
+        }
         ended = true;
     }
 
@@ -262,12 +276,16 @@ final class ChangeReads {
 
         @Override
         public void onSwap(long version) {
+            rows = readAll();
+        }
+
+        List<Map<String, Object>> readAll() {
             long before = reads.embedded.status().localReads();
             var read = reads.embedded.records().getAllAsync(world.keys.all(), ReadOptions.DEFAULT);
             if (reads.embedded.status().localReads() == before || !read.isDone()) {
                 throw new TarnException(ErrorCode.UNAVAILABLE, "The reader can't answer now");
             }
-            rows = new ArrayList<>(
+            return new ArrayList<>(
                     read.resultNow().values().stream().map(UserColumns::fields).toList());
         }
 

@@ -8,6 +8,7 @@ import dev.tarn.client.ChangedRow;
 import dev.tarn.client.Changes;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Quota;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.PushJob;
@@ -196,6 +197,25 @@ class ChangesTest {
             }
             assertThat(steady.resets).isOne();
             assertThat(away.catchUp().resets).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void theReadQuotaSlowsAConsumerAndRefusesNoGetForIt() {
+        Quiet.play(quiet -> {
+            load(quiet, PushOptions.DEFAULT, 0, KEYS, 1);
+            quiet.await(quiet.admin()
+                    .setQuota(
+                            Rows.DATASET, Quota.newBuilder().setKeysPerSecond(1).build()));
+            quiet.runFor(2_000);
+            long startMs = quiet.world.scheduler.nowMs();
+            Copy copy = new Copy(quiet);
+            copy.drain();
+
+            assertThat(copy.rows).hasSize(KEYS);
+            // Each of the nine servers allows a key a second, and a first page on credit.
+            assertThat(quiet.world.scheduler.nowMs() - startMs).isGreaterThan(5_000);
+            assertThat(quiet.servers()).allMatch(server -> quiet.ask(server, 0).stamp() == 1);
         });
     }
 

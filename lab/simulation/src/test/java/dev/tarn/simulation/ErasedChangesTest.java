@@ -11,13 +11,16 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.Rewrites;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.traffic.FreshCut;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer must lose the rows of an erased prefix, also once the layers that had their keys have left them out. */
 class ErasedChangesTest {
@@ -78,6 +83,35 @@ class ErasedChangesTest {
         });
     }
 
+    /** W1842. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefixesAreErasedWhileTheirPushIsRewritten(boolean hasLedger) {
+        play(DatasetSpec.newBuilder().setRetireMs(1_000), () -> {
+            load(PushOptions.DEFAULT, 40, 50);
+            if (hasLedger) {
+                erase(38, 39);
+            }
+            catchUp();
+            quiet.servers().forEach(server -> server.process().setSlowestJobMs(100));
+            var growth = quiet.admin().grow(NAME, 2, Duration.ofMinutes(5));
+            runUntil(() -> hasPush(push -> push.getRewrites() != 0 && push.getCarriesErasures()));
+            runUntil(() -> !step().more());
+            // Member 38 again, whose entry in the stream then lies past the rewrite's position.
+            erase(0, 39);
+            runUntil(() -> growth.isDone() && hasPush(push -> push.getStoredAs() != 0));
+
+            assertThat(catchUp().values()).containsOnly(39).hasSize(50);
+            assertThat(resets).isOne();
+            assertThat(Rewrites.layers(dataset()))
+                    .singleElement()
+                    .extracting(push ->
+                            States.keys(Rewrites.storage(dataset(), push).getManifest()))
+                    .as("the rows that the rewrite has kept")
+                    .isEqualTo(hasLedger ? 1_950L : 2_000L);
+        });
+    }
+
     @Test
     void aConsumerThatKeepsUpIsNotResetByErasuresOrRewrites() {
         play(DatasetSpec.newBuilder().setPurgeMs(60_000), () -> {
@@ -127,12 +161,16 @@ class ErasedChangesTest {
         var cut = quiet.await(FreshCut.take(quiet.client.tarn(), NAME));
         PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), NAME, cut, 0, options));
         byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Map.of("n", 1));
-        TaskWriter writer = job.newTask(1 << 20);
-        for (int row = 0; row < memberCount * rowsEach; row++) {
-            quiet.await(
-                    writer.putAsync((row / rowsEach + "," + row % rowsEach).getBytes(StandardCharsets.UTF_8), value));
+        List<TaskResult> tasks = new ArrayList<>();
+        // A block each, so that a rewrite takes many steps.
+        for (int member = 0; member < memberCount; member++) {
+            TaskWriter writer = job.newTask(1 << 20);
+            for (int id = 0; id < rowsEach; id++) {
+                quiet.await(writer.putAsync((member + "," + id).getBytes(StandardCharsets.UTF_8), value));
+            }
+            tasks.add(quiet.await(writer.finish()));
         }
-        quiet.await(job.seal(List.of(quiet.await(writer.finish()))));
+        quiet.await(job.seal(tasks));
         quiet.await(job.awaitDone());
     }
 

@@ -72,7 +72,7 @@ class RankingSchedulesTest {
                         readers.add(reads.embedded);
                         new KeptReads(world, reads, done).readOften();
                         new ListReads(world, reads, done).start();
-                        consumers.add(new ChangeReads(world, reads, done));
+                        consumers.add(new ChangeReads(world, reads, host.region(), done));
                     };
                     user.accept(simulation);
                     consumers.forEach(ChangeReads::end);

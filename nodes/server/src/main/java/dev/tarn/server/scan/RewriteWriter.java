@@ -48,7 +48,16 @@ public final class RewriteWriter {
     /** A checkpoint's parts don't name their keys, so it is copied whole. */
     private final boolean isCheckpoint;
 
-    private final CompletableFuture<Predicate<byte[]>> omitted;
+    private final boolean isPatch;
+
+    /**
+     * It leaves out the keys of the erasures up to its number, and of none past its position, by which readers know what it may lack. A
+     * patch must keep the keys of all later erasures. The stream doesn't know their numbers, so in doubt the ledger decides.
+     */
+    private final long omitsThrough;
+
+    private final long minPosition;
+    private @Nullable CompletableFuture<ErasedKeys> ledger;
     private final BatchPartition batchLog;
     private final BatchAppender blocks;
 
@@ -63,6 +72,11 @@ public final class RewriteWriter {
     private long deletesFrom;
     private long erasuresFrom;
     private boolean rowsEnded;
+
+    /** @param erasedAt the offset of the latest erasure of the key that it stands for, or -1 */
+    private record Row(byte[] key, byte[] stored, byte[] named, long erasedAt) {}
+
+    private record Rows(List<Row> own, long bytesRead) {}
 
     private record Step(long bytes, boolean last, PartitionManifest saved) {}
 
@@ -95,7 +109,9 @@ public final class RewriteWriter {
         scan = new BaseScan(base);
         erasures = new StreamErasures(
                 replica.stream(), KeyPlacement.of(replica.dataset().getSpec()));
-        omitted = omittedBy(rewrite.push(), replica, erasures);
+        isPatch = layer.getPatch();
+        omitsThrough = rewrite.push().getWritesBack() ? 0 : rewrite.push().getOmitsThrough();
+        minPosition = rewrite.push().getMinPosition(replica.streamPartition());
         batchLog = BatchPartition.of(replica, pushId);
         blocks = new BatchAppender(batchLog, attempt);
         isCarried = key -> Checkpoint.isPartKey(original, key);
@@ -104,28 +120,8 @@ public final class RewriteWriter {
         isOwn = isNote.or(share::has);
     }
 
-    /** A patch must keep the keys of later erasures, which the replica knows too, but not by their numbers. */
-    private static CompletableFuture<Predicate<byte[]>> omittedBy(
-            Push rewrite, HostedReplica replica, StreamErasures erasures) {
-        if (rewrite.getWritesBack()) {
-            return CompletableFuture.completedFuture(_ -> false);
-        }
-        KeyPlacement placement = erasures.placement();
-        if (States.push(replica.dataset(), rewrite.getRewrites())
-                .filter(Push::getPatch)
-                .isEmpty()) {
-            return CompletableFuture.completedFuture(erasures::contains);
-        }
-        int partition = replica.streamPartition();
-        return Ledger.of(replica.host().resources().log(), replica.dataset())
-                .keys(
-                        rewrite.getOmitsThrough(),
-                        print -> ErasedKeys.partition(print, placement.partitions()) == partition)
-                .thenApply(keys -> key -> keys.contains(placement, key));
-    }
-
     public CompletableFuture<PartitionManifest> run() {
-        omitted.thenComposeAsync(_ -> work(() -> coding().firstBlock()), resources.loop())
+        work(() -> coding().firstBlock())
                 .thenCompose(
                         dictionary -> dictionary.map(blocks::addBlock).orElse(CompletableFuture.completedFuture(0L)))
                 .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
@@ -149,8 +145,7 @@ public final class RewriteWriter {
                             Budget.Use.PUSH,
                             replica.id().datasetId(),
                             PATIENCE_MS,
-                            () -> work(rowsEnded ? this::copyErasures : this::copySome)
-                                    .thenCompose(Function.identity()),
+                            () -> (rowsEnded ? work(this::copyErasures) : copySome()).thenCompose(Function.identity()),
                             Step::bytes)
                     .whenCompleteAsync(this::stepped, resources.loop());
         }
@@ -165,27 +160,60 @@ public final class RewriteWriter {
         return target.start(() -> replica.jobs().use(replica.activity(), resources.slowWork(), job));
     }
 
-    private CompletableFuture<Step> copySome() {
+    private CompletableFuture<CompletableFuture<Step>> copySome() {
+        return work(this::readSome)
+                .thenComposeAsync(
+                        rows -> (rows.own().stream().anyMatch(this::isInDoubt)
+                                        ? ledger()
+                                        : CompletableFuture.completedFuture(ErasedKeys.NONE))
+                                .thenComposeAsync(numbered -> work(() -> write(rows, numbered)), resources.loop()),
+                        resources.loop());
+    }
+
+    private Rows readSome() {
+        List<Row> own = new ArrayList<>();
         long[] bytes = {0};
-        Coding coding = coding();
-        Predicate<byte[]> isOmitted = omitted.join();
-        boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
+        rowsEnded = !scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             if (isCheckpoint) {
-                blocks.add(key, stored);
+                own.add(new Row(key, stored, key, -1));
                 return;
             }
-            boolean carried = isCarried.test(key);
-            byte[] named = carried
+            byte[] named = isCarried.test(key)
                     ? CarriedDeletes.deletedKey(stored)
                     : isNote.test(key) ? EventNotes.owner(stored).orElse(key) : key;
-            if (isOwn.test(named) && !isOmitted.test(named)) {
-                blocks.add(key, base.coding().recode(stored, coding));
-                deletes += carried ? 1 : 0;
+            if (isOwn.test(named)) {
+                own.add(new Row(key, stored, named, omitsThrough == 0 ? -1 : erasures.offsetOf(named)));
             }
         });
-        rowsEnded = !more;
-        return blocks.flush().thenApply(saved -> new Step(bytes[0], false, saved));
+        return new Rows(own, bytes[0]);
+    }
+
+    private boolean isInDoubt(Row row) {
+        return omitsThrough > 0 && (isPatch || row.erasedAt() >= minPosition);
+    }
+
+    private CompletableFuture<ErasedKeys> ledger() {
+        if (ledger == null) {
+            int partitions = erasures.placement().partitions();
+            int partition = replica.streamPartition();
+            ledger = Ledger.of(resources.log(), replica.dataset())
+                    .keys(omitsThrough, print -> ErasedKeys.partition(print, partitions) == partition);
+        }
+        return ledger;
+    }
+
+    private CompletableFuture<Step> write(Rows rows, ErasedKeys numbered) {
+        Coding coding = coding();
+        for (Row row : rows.own()) {
+            if (isCheckpoint) {
+                blocks.add(row.key(), row.stored());
+            } else if (isInDoubt(row) ? !numbered.contains(erasures.placement(), row.named()) : row.erasedAt() < 0) {
+                blocks.add(row.key(), base.coding().recode(row.stored(), coding));
+                deletes += isCarried.test(row.key()) ? 1 : 0;
+            }
+        }
+        return blocks.flush().thenApply(saved -> new Step(rows.bytesRead(), false, saved));
     }
 
     private CompletableFuture<Step> copyErasures() {
