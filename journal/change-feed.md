@@ -65,9 +65,10 @@ consumers drop their token first. The listener had the same hole when `onSwap` t
 - `ChangesTest` has what a consumer is spared, long snapshots, and restored values that expire. `ChangesIT`, `SearchIndexIT` and Python's tests have the interfaces.
 - **The recorded check** ran once at full size: `features.py nodes --ranking --loss --rate .12 --minutes 4`, on six cores, before W1770's fix. It had eight faults, the accepted loss included. None of 331,931 changed rows, 1,196 whole copies
   and 189 resets was wrong. [lists.md](lists.md) has its verdict. A calm run's record had all 13 plants noticed, a consumer that misses the last changes among them.
-- **Planted faults.** Leaving out the patches' keys, or the expiries, failed the schedules at their first seed. Leaving out the checkpoint's keys failed three cases of `ChangesTest`. **Undoing W1770's fix passed the schedules,**
-  and failed only its two cases in `ChangesTest`, so the schedules seldom have an older token meet a rollback.
-- The independent tester also compared over 650 whole copies of 21 datasets on real processes, and found W1771 (`bugs/`).
+- **Planted faults.** Leaving out the patches' keys, or the expiries, failed the schedules at their first seed. Leaving out the checkpoint's keys failed three cases of `ChangesTest`. Undoing W1770's fix at first passed the schedules,
+  since an older token seldom met a rollback. So one consumer now dies whenever it has applied a new version's rows, and returns once that version is replaced. The same plant then failed the third seed.
+- The independent tester also compared over 650 whole copies of 21 datasets on real processes, and found W1771 (`bugs/`). A second found W1840 to W1842, in which a consumer kept an erased prefix's rows. The schedules
+  had missed all three, since their few keys fit one page and one step of a rewrite. `ErasedChangesTest` has them.
 
 ## Figures
 
@@ -94,7 +95,7 @@ Through Python, a call that finds nothing takes 0.9 ms, with a token of 108 char
 ## Not done
 
 - The main job's p99 misses 5 ms at 150,000 updates a second, with or without a consumer. See the figures above.
-- No test has a consumer over its quota, a row that is too large, a server of 0.5.0, or a merge of patches by name.
+- No test has a consumer meet a row that is too large, a server of 0.5.0, or a merge of patches by name.
 - The recorded check has not run since W1770's fix, and its consumers save their token with their rows.
 - An embedded listener still hears of erasures as a swap, since its rows have no id.
 - An answer has no projection and no Arrow form.

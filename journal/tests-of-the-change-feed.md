@@ -35,7 +35,7 @@ The resets that seemed to have no cause were traced in one run. Each came just a
 - Trims and backups of compressed streams got only what the consumers' runs drew: four datasets of large values with short checkpoints.
 - A real power cut. A kill keeps the page cache.
 - Consumers through an accepted loss, in a group, or beside servers of release 0.5.0. The recorded check has the first two.
-- One race, seen only by reading: the client alone asks whether a rolled-back patch has been rewritten. If its state is behind the server's, the keys of an erased prefix that only this patch had might not be told.
+- One race, seen only by reading: the client alone asks whether a rolled-back patch has been rewritten. If its state is behind the server's, the keys of an erased prefix that only this patch had might not be told. It was later shown, and [fixed](bugs/W1840-consumer-keeps-an-erased-prefix.md).
 
 ## The changed tests
 
