@@ -57,7 +57,10 @@ final class FileSource implements Source {
     @Override
     public Runnable noteBackup() {
         int last = commands.size() - 1;
-        return () -> finished = last;
+        return () -> {
+            finished = last;
+            isAfterLoss = false;
+        };
     }
 
     private String produce(int count) throws IOException {
