@@ -21,7 +21,10 @@ COPIES = {
     "H687": (SHARED / "recovery/accepted_loss_spoils_all_later_backups.py", {FEED: FEED + ', "--run", n'}),
     "W641": (SHARED / "restore/restore_with_other_placement_counts_twice.py", FIRST),
     # Its pushes run in the background, where no adaptor reaches them. The cut must not hold the stream, as `now` didn't.
-    "S635": (SHARED / "lifecycle/kept_pushes_hold_up_a_purge.py", {'"now"': 'c.run("cut", NAME, "--valid-for", "0s").stdout.strip()'}),
+    "S635": (SHARED / "lifecycle/kept_pushes_hold_up_a_purge.py", {
+        '[TARN, "push", NAME, rows, "--as-of", "now"]': '["sh", "-c", f"{TARN} push {NAME} {rows} --as-of $({TARN} cut {NAME} --valid-for 0s)"]',
+        # A checkpoint may pass such a cut, and without pushes the run would be its own control.
+        "    holders = ": '    print(served, "of", len(pushes), "pushes were served")\n    setup(2 * served > len(pushes), "most pushes failed")\n    holders = '}),
     # Without the option these two pass because the feed stops.
     "S605": (SHARED / "feeds/tombstone_spares_row_of_same_millisecond.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),
     "W114": (SHARED / "loading/ingest_misorders_a_key.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),
