@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One client reads 100 keys at a time from 150 servers, each with 16 neighbours. All times are simulated. */
 class WideReadsTest {
@@ -99,6 +101,17 @@ class WideReadsTest {
         assertThat(answeredInMs.get(450)).as("a tenth or more meet a stall").isGreaterThan(10);
         assertThat(answeredInMs.get(495)).as("where a call takes 10 ms").isLessThan(26);
         assertThat(stalled).isLessThan(calm + 1);
+    }
+
+    /** As when a machine with many servers, or a zone's network, stops. A read then needs more hedges than it earns. */
+    @ParameterizedTest
+    @ValueSource(ints = {SERVERS / 10, ZONE})
+    void aQuietClientDoesNotWaitUntilManySilentServersCountAsDead(int silent) {
+        double calm = offer(20, 1000);
+        servers.subList(0, silent).forEach(node -> node.silent = true);
+        double meanwhile = offer(20, 1000);
+        assertThat(answeredInMs).hasSize(20).allMatch(ms -> ms < 60);
+        assertThat(meanwhile).isLessThan(1.5 * calm);
     }
 
     /** A read then awaits little, though it lasts long. */

@@ -18,6 +18,7 @@ final class Recovery {
     static final long STALL_MS = 2000;
 
     private static final long CONNECT_MS = 1500;
+    private static final int WIDE_READ_CALLS = 10;
     private static final long FIRST_PAUSE_MS = 8;
     private static final long MAX_PAUSE_MS = 256;
     private static final long MAX_GRACE_NANOS = 50_000_000;
@@ -132,13 +133,24 @@ final class Recovery {
             read.failOver(part);
         } else if (!peer.latency.isLikeLatest(nowNanos - part.sentNanos)
                 && read.canHedge(part, route, replicas, connecting && !dead, nowMs)
-                && (ageMs < MAX_PAUSE_MS ? tenant.retries.mayHedge(nowMs) : tenant.retries.mayFailOver(nowMs))) {
+                && paysForHedge(part, nowMs)) {
             read.release(part);
         } else {
             part.waitOn(nowNanos);
             return;
         }
         graceNanos = Math.max(graceNanos, Math.min(MAX_GRACE_NANOS, 2 * (nowNanos - part.sentNanos)));
+    }
+
+    /**
+     * A wide read meets many of the servers of a machine or a zone that has stopped, and earns only three hedges for 50 calls. Those
+     * servers do no work, and the read's other answers show that the region has room. See journal/hedging.md.
+     */
+    private boolean paysForHedge(Part part, long nowMs) {
+        if (part.siblings >= WIDE_READ_CALLS && part.peer().hasStoppedAlone(part.sentMs, nowMs)) {
+            return true;
+        }
+        return nowMs - part.sentMs < MAX_PAUSE_MS ? tenant.retries.mayHedge(nowMs) : tenant.retries.mayFailOver(nowMs);
     }
 
     /** Pays for sending again the parts that were shed. */

@@ -136,6 +136,11 @@ public final class Peer {
         return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
     }
 
+    /** Whether it has said nothing since it was asked, for longer than a queue explains, while others answered and had none. */
+    public boolean hasStoppedAlone(long askedMs, long nowMs) {
+        return heardMs < askedMs && nowMs - askedMs > latency.backlogMs() && latency.isCalmSince(askedMs, nowMs);
+    }
+
     /** Whether its whole region has been silent for so long. */
     public boolean isSilentWithItsRegion(long forMs, long nowMs) {
         return latency.silence.exceeds(forMs, nowMs);
