@@ -181,13 +181,31 @@ class ManyClientsTest {
             node.queuesProbes = true;
         });
         cluster.node("east-2").workMsPerGet *= 10;
+        setWarming("east-2", true);
+        offer(12_600, 1);
+    }
+
+    private void setWarming(String name, boolean warming) {
         cluster.change(state -> Servers.put(
                 state,
-                "east-2",
-                Servers.named(state.build(), "east-2").toBuilder()
-                        .setWarming(true)
+                name,
+                Servers.named(state.build(), name).toBuilder()
+                        .setWarming(warming)
                         .build()));
-        offer(12_600, 1);
+    }
+
+    @Test
+    void theFirstOfThreeColdServersToEndItsWarmUpDoesntGetAllReads() {
+        start(3, 100, 1);
+        cluster.nodes("east").forEach(node -> {
+            node.workMsPerGet = 0.25;
+            setWarming(node.name, true);
+        });
+        offer(7000, 2);
+        setWarming("east-0", false);
+        Period period = offer(7000, 2);
+        assertThat(period.failed()).hasValue(0);
+        assertThat(period.p99()).isLessThan(5);
     }
 
     @ParameterizedTest(name = "{0} times as slow for {1} ms")
@@ -214,6 +232,29 @@ class ManyClientsTest {
         startThreeWithOneCold();
         cluster.loop.repeat(1000, () -> cluster.node("east-0").stall(8, cluster.loop.nowMs()));
         assertThat(offer(12_600, 7.9).p99()).isLessThan(5);
+    }
+
+    @Test
+    void aBacklogThatSetsNoCutoffIsSharedWithTheOtherServer() {
+        startThreeWithOneCold();
+        cluster.node("east-0").workMsPerGet *= 2;
+        cluster.node("east-0").stall(30, cluster.loop.nowMs());
+        Period period = offer(11_000, 1);
+        assertThat(period.failed()).hasValue(0);
+        assertThat(period.answeredInMs().stream().filter(ms -> ms > 10).count())
+                .as("the reads that took over 10 ms")
+                .isLessThan(1000);
+    }
+
+    @Test
+    void hedgesDontMultiplyTheHiccupOfAServerWhoseNeighbourIsNearlyFull() {
+        startThreeWithOneCold();
+        offer(15_400, 1);
+        cluster.loop.repeat(1000, () -> cluster.node("east-0").stall(8, cluster.loop.nowMs()));
+        Period period = offer(15_400, 3.9);
+        assertThat(period.gets() - period.answeredInMs().size())
+                .as("the calls beyond one a read")
+                .isLessThan(150);
     }
 
     @Test

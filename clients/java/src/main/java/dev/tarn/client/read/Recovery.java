@@ -131,7 +131,7 @@ final class Recovery {
         if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
                 || ((dead || replicas.hasGivenUpOn(peer)) && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
-        } else if (!peer.latency.isLikeLatest(nowNanos - part.sentNanos)
+        } else if (!peer.latency.blamesQueues(nowNanos - part.sentNanos)
                 && read.canHedge(part, route, replicas, connecting && !dead, nowMs)
                 && paysForHedge(part, nowMs)) {
             read.release(part);

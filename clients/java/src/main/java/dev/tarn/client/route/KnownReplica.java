@@ -65,9 +65,8 @@ public final class KnownReplica {
      * @param random bits, so that replicas which are about equal take turns
      */
     public float cost(int random, long nowMs) {
-
         // A cutoff shares out the load by itself. If clients avoided the queue too, they would all swing.
-        float lateMs = cutoff.isBusy(nowMs)
+        float lateMs = cutoff.isSet(nowMs)
                 ? 0
                 : peer.lateForMs(nowMs) + (waits.putsOff((random & 0xFFFF) / 65536f) ? 3 * CALL_MS : 0);
         return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + peer.inFlight.burden(nowMs) + (random >>> 16) / 65536f);
@@ -90,9 +89,8 @@ public final class KnownReplica {
         if (nowMs < staleUntilMs && !allLag(nowMs)) {
             return Rank.STALE;
         }
-
-        if (peer.isSpared(priority, nowMs) && (peer.warming || peer.isConnected())) {
-            return peer.warming ? Rank.WARMING : Rank.EASING_IN;
+        if (peer.isSpared(priority, nowMs)) {
+            return Rank.WARMING;
         }
         if (!peer.isConnected()) {
             return Rank.UNCONNECTED;

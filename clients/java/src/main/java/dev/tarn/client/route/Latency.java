@@ -17,6 +17,11 @@ public final class Latency {
     /** An overload can begin with such a queue. The controller notices a dead server in about as long. */
     private static final long DEAD_BESIDE_QUEUES_AFTER_MS = 3000;
 
+    /** A server that is nearly full takes about so many of its usual waits to work off a hiccup, and far longer with hedges. */
+    private static final int WAITS_BEFORE_HEDGE = 16;
+    /** So that a short timeout leaves room for a hedge. */
+    private static final long LONGEST_WAIT_NANOS = 2_000_000;
+
     private static final long OVERLAP_REMEMBERED_MS = 100;
     private static final long UNMEASURED = Long.MAX_VALUE;
 
@@ -27,6 +32,7 @@ public final class Latency {
 
     private volatile long unqueuedMs;
     private volatile long latestNanos;
+    private volatile long meanWaitNanos;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long overlapUntilMs = Long.MIN_VALUE;
     private volatile long queuesUntilMs = Long.MIN_VALUE;
@@ -52,19 +58,23 @@ public final class Latency {
         if (tookMs < distanceMs) {
             distanceMs = tookMs;
         }
+        long waitNanos = Math.min(LONGEST_WAIT_NANOS, 1000L * load.queueMicros());
+        if (waitNanos != 0 || meanWaitNanos != 0) {
+            meanWaitNanos = (3 * meanWaitNanos + waitNanos) / 4;
+        }
         long before = usualNanos;
         // The calls of a wide read spend most of the usual time behind each other, on our own thread.
-        latestNanos = Math.max(1000L * load.queueMicros(), tookNanos - before * (callsOfRead - 1) / callsOfRead);
+        latestNanos = tookNanos - before * (callsOfRead - 1) / callsOfRead;
         double step = STEP / callsOfRead * (tookNanos > before ? QUANTILE : QUANTILE - 1);
         usualNanos = Math.max(FLOOR_NANOS, before + Math.round(before * step));
     }
 
     /**
-     * Whether the latest answer waited about as long as this call has. Then queues are building up, which the quantile shows only later, and
-     * hedges would feed them.
+     * Whether queues explain this call's age, so that a hedge would only feed them. The latest answer shows those that are building up,
+     * and the servers' reported waits how full they are. See journal/hedging.md.
      */
-    public boolean isLikeLatest(long ageNanos) {
-        return ageNanos <= 2 * latestNanos;
+    public boolean blamesQueues(long ageNanos) {
+        return ageNanos <= Math.max(2 * latestNanos, WAITS_BEFORE_HEDGE * meanWaitNanos);
     }
 
     /** Nine calls in ten take less. */

@@ -8,11 +8,11 @@ public final class Rank {
     // Grades.
     static final int FAR = 1;
     public static final int OFTEN_LATE = 2;
-    static final int EASING_IN = 4;
     static final int UNCONNECTED = 6;
     /** A hiccup is soon over, while a cold server that all clients turned to would be behind for far longer. */
     static final int BRIEFLY_STALLED = 8;
 
+    /** Or has just been. If that ranked better, the first of several cold servers to be done would get all their reads. */
     static final int WARMING = 10;
     /** Its cutoff is above the read's priority. A read with no better choice waits. */
     private static final int REFUSING = 12;
