@@ -28,6 +28,7 @@ public final class Turns implements Turn {
     private @Nullable Runnable work;
     private boolean working;
     private boolean underWay;
+    private boolean shedding;
     private long backlogNanos;
     private long startNanos;
     private long nowNanos;
@@ -55,6 +56,15 @@ public final class Turns implements Turn {
     public void afterSockets(Runnable task, long backlogNanos) {
         work = task;
         this.backlogNanos = backlogNanos;
+    }
+
+    @Override
+    public void setShedding(boolean shedding) {
+        this.shedding = shedding;
+    }
+
+    public boolean isShedding() {
+        return shedding;
     }
 
     /** Whether a connection is to hold its replies. If so, the task will be run to write them. */

@@ -3,7 +3,6 @@ package dev.tarn.server;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
-import dev.tarn.protocol.get.Line;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
@@ -16,8 +15,8 @@ import java.util.function.Supplier;
 /**
  * Keeps the spare threads from starving. They run in the pauses between reads, and an overloaded server has none. So its
  * read threads rest for a tenth of their time while those have work. Any more would deepen an overload, unless slow code is
- * its cause. So if it lasts, and the compiler is waiting, they rest for a third. A thread that is full but keeps up rests
- * later and less, since its rests would be what overloads it. Each network thread has its own instance.
+ * its cause. So if it lasts, and the compiler is waiting, they rest for a third. A thread that is full but sheds nothing, as
+ * one that works off a hiccup, rests later and less, since its rests would be what overloads it. Each network thread has its own instance.
  */
 final class Rests {
     private static final long WINDOW_NANOS = 250_000_000;
@@ -31,7 +30,6 @@ final class Rests {
     private static final int WINDOWS_BEFORE_REST = 2;
     private static final int WINDOWS_BEFORE_COMPILER_REST = 4;
     private static final int WINDOWS_BEFORE_SHORT_REST = 8;
-    private static final long BEHIND_NANOS = Line.TARGET_NANOS / 2;
 
     private final Supplier<List<KernelThread>> threads;
     private final List<Rests> ofAllThreads;
@@ -39,7 +37,7 @@ final class Rests {
     private volatile long windowStartNanos;
     private long workedBeforeNanos;
     private int queuedMinusUnqueued;
-    private int behindMinusOthers;
+    private int shedMinusOthers;
     private volatile int fullWindows;
     private int overloadedWindows;
     private long restNanos;
@@ -75,7 +73,7 @@ final class Rests {
                         .dueNanos(
                                 turns.nowNanos(),
                                 turns.workedNanos(),
-                                turns.waitedNanos(),
+                                turns.isShedding(),
                                 queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
@@ -91,11 +89,11 @@ final class Rests {
      * How long to rest before the next get.
      *
      * @param workedNanos the time for which the thread has had gets to answer, in all
-     * @param waitedNanos for how long that get has waited
+     * @param shedding whether clients are told to keep reads back
      * @param queueAtDisk whether reads are waiting for their turn at the disk
      */
-    long dueNanos(long nowNanos, long workedNanos, long waitedNanos, boolean queueAtDisk) {
-        behindMinusOthers += queueAtDisk || waitedNanos > BEHIND_NANOS ? 1 : -1;
+    long dueNanos(long nowNanos, long workedNanos, boolean shedding, boolean queueAtDisk) {
+        shedMinusOthers += queueAtDisk || shedding ? 1 : -1;
         queuedMinusUnqueued += queueAtDisk ? 1 : -1;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             endWindow(nowNanos, workedNanos);
@@ -115,8 +113,8 @@ final class Rests {
         queuedMinusUnqueued = 0;
         fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_SHORT_REST) : 0;
         overloadedWindows =
-                full && behindMinusOthers > 0 ? Math.min(overloadedWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
-        behindMinusOthers = 0;
+                full && shedMinusOthers > 0 ? Math.min(overloadedWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
+        shedMinusOthers = 0;
         windowStartNanos = nowNanos;
         workedBeforeNanos = workedNanos;
         boolean lasted = overloadedWindows >= WINDOWS_BEFORE_REST || fullWindows == WINDOWS_BEFORE_SHORT_REST;

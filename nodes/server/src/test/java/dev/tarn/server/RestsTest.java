@@ -15,7 +15,7 @@ class RestsTest {
 
     private List<KernelThread> threads = List.of();
     private boolean queueAtDisk;
-    private long waitedNanos = 10_000_000;
+    private boolean shedding = true;
     private long nowNanos;
     private long workedNanos;
     private Rests rests = oneOf(1);
@@ -31,7 +31,7 @@ class RestsTest {
         for (int get = 0; get < ms * 10; get++) {
             nowNanos += 100_000;
             workedNanos += (long) (100_000 * busy);
-            restedNanos += rests.dueNanos(nowNanos, workedNanos, waitedNanos, queueAtDisk);
+            restedNanos += rests.dueNanos(nowNanos, workedNanos, shedding, queueAtDisk);
         }
         return restedNanos / 1e6 / ms;
     }
@@ -55,9 +55,9 @@ class RestsTest {
     }
 
     @Test
-    void aFullThreadThatKeepsUpRestsLaterAndLess() {
+    void aFullThreadThatShedsNothingRestsLaterAndLess() {
         threads = List.of(PUSH, COMPILER);
-        waitedNanos = 2_000_000;
+        shedding = false;
         assertThat(shareRested(1900, 1)).isZero();
         assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
     }

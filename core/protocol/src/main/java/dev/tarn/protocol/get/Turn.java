@@ -12,6 +12,9 @@ public interface Turn {
      */
     void afterSockets(Runnable task, long backlogNanos);
 
+    /** Notes whether the line of the get that is being answered has a cutoff. */
+    default void setShedding(boolean shedding) {}
+
     /** Writes the replies that such a task has made so far, in one piece for each connection. */
     void sendReplies();
 }
