@@ -71,10 +71,7 @@ final class Rests {
                 Turns turns = Turns.ofThisThread();
                 LockSupport.parkNanos(ofThread.get()
                         .dueNanos(
-                                turns.nowNanos(),
-                                turns.workedNanos(),
-                                turns.isShedding(),
-                                queueAtDisk.getAsBoolean()));
+                                turns.nowNanos(), turns.workedNanos(), turns.isShedding(), queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
 

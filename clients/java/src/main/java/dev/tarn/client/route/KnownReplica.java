@@ -17,6 +17,8 @@ public final class KnownReplica {
     private static final float CALL_MS = 1;
     /** The same for one to a server with so many calls in flight. */
     private static final float CALLS_IN_FLIGHT = 8;
+    /** Reported waits count as so many calls in flight. They guide a quiet client, and a busy one's own calls are later news. */
+    private static final int CALLS_FOR_WAITS = 2;
 
     public final Waits waits = new Waits();
 
@@ -66,10 +68,11 @@ public final class KnownReplica {
      */
     public float cost(int random, long nowMs) {
         // A cutoff shares out the load by itself. If clients avoided the queue too, they would all swing.
-        float lateMs = cutoff.isSet(nowMs)
-                ? 0
-                : peer.lateForMs(nowMs) + (waits.putsOff((random & 0xFFFF) / 65536f) ? 3 * CALL_MS : 0);
-        return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + peer.inFlight.burden(nowMs) + (random >>> 16) / 65536f);
+        boolean free = !cutoff.isSet(nowMs);
+        float lateMs = free ? peer.lateForMs(nowMs) : 0;
+        int calls =
+                peer.inFlight.burden(nowMs) + (free && waits.putsOff((random & 0xFFFF) / 65536f) ? CALLS_FOR_WAITS : 0);
+        return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + calls + (random >>> 16) / 65536f);
     }
 
     /** It answers, but not usefully: it lags badly, is catching up, or is broken. */
