@@ -11,6 +11,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
@@ -82,8 +83,10 @@ final class CoreAlarm {
     /**
      * Stops all threads for a moment, again and again while the read thread works but reads no get. A safepoint has to wait for the
      * compiler, and so leaves it the core.
+     *
+     * @param idle whether the thread is where it waits for gets. One that has merely lost the core uses no CPU either
      */
-    static void endSpin(BooleanSupplier silent, LongSupplier cpuNanos, Runnable safepoint) {
+    static void endSpin(BooleanSupplier silent, BooleanSupplier idle, LongSupplier cpuNanos, Runnable safepoint) {
         long usedNanos = cpuNanos.getAsLong();
         for (long fromNanos = usedNanos; silent.getAsBoolean(); ) {
             if (usedNanos - fromNanos >= SPIN_NANOS) {
@@ -93,7 +96,7 @@ final class CoreAlarm {
             LockSupport.parkNanos(ALARM_NANOS);
             long beforeNanos = usedNanos;
             usedNanos = cpuNanos.getAsLong();
-            if (usedNanos == beforeNanos) {
+            if (usedNanos == beforeNanos && idle.getAsBoolean()) {
                 return;
             }
         }
@@ -161,12 +164,19 @@ final class CoreAlarm {
                 }
                 endSpin(
                         () -> !stopped && alarm.putOffNanos == silentSinceNanos,
+                        this::readerIsInNativeCode,
                         () -> jvm.getThreadCpuTime(reader),
                         jvm::findMonitorDeadlockedThreads);
             }
             synchronized (this) {
                 Libc.close(descriptor);
             }
+        }
+
+        /** Without a stack trace this takes no safepoint. */
+        private boolean readerIsInNativeCode() {
+            ThreadInfo info = jvm.getThreadInfo(reader);
+            return info == null || info.isInNative();
         }
 
         /** The lock keeps the descriptor open until it has been used for the last time. */

@@ -51,21 +51,33 @@ class CoreAlarmTest {
     @Test
     void aThreadThatWorksButReadsNoGetIsStoppedUntilItDoes() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> safepoints.get() < 3, () -> nowNanos += 2_000_000, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(() -> safepoints.get() < 3, () -> false, () -> nowNanos += 2_000_000, safepoints::incrementAndGet);
+        assertThat(safepoints).hasValue(3);
+    }
+
+    @Test
+    void aSpinningThreadThatLosesTheCoreForAMomentIsStillStopped() {
+        AtomicInteger safepoints = new AtomicInteger();
+        AtomicInteger looks = new AtomicInteger();
+        CoreAlarm.endSpin(
+                () -> safepoints.get() < 3,
+                () -> false,
+                () -> nowNanos += looks.incrementAndGet() % 3 == 0 ? 0 : 1_400_000,
+                safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(3);
     }
 
     @Test
     void aTurnThatIsDrawnOutOnASharedCoreStopsNobody() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> nowNanos < 8_000_000, () -> nowNanos += 600_000, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(() -> nowNanos < 8_000_000, () -> false, () -> nowNanos += 600_000, safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(0);
     }
 
     @Test
     void anIdleThreadIsLeftAlone() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> true, () -> 0, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(() -> true, () -> true, () -> 0, safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(0);
     }
 
