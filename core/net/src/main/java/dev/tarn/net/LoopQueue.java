@@ -49,6 +49,11 @@ final class LoopQueue {
         this.all = all;
     }
 
+    /** A lone thread has nobody to hand a connection to, and counting would cost it 0.7% of its time. */
+    boolean hasOthers() {
+        return all.size() > 1;
+    }
+
     /** Call it on the loop's thread, like {@link #betterFor}. */
     void onGet(Part connection, long waitedNanos, long nowNanos) {
         if (!answering) {

@@ -63,7 +63,7 @@ final class ServedConnection extends FrameReader {
     private boolean leaving;
     // These three spare a get the look at objects that have left the processor's cache.
     private boolean placed;
-    private boolean onReadThread;
+    private boolean balanced;
     private boolean mayHoldMemory;
 
     private @Nullable Future<?> stallTimer;
@@ -136,7 +136,7 @@ final class ServedConnection extends FrameReader {
                     }
                     Turns turns = Turns.ofThisThread();
                     turns.onGet(scratch().loop, arrivalNanos);
-                    if (onReadThread) {
+                    if (balanced) {
                         queue.onGet(part, turns.waitedNanos(), arrivalNanos);
                     }
                     gets.serve(body, exchange);
@@ -191,7 +191,7 @@ final class ServedConnection extends FrameReader {
         placed = placed || move.done.isDone();
         if (!placed) {
             move.startIfDue(channel);
-        } else if (onReadThread) {
+        } else if (balanced) {
             leaveLongQueue();
         }
     }
@@ -241,7 +241,7 @@ final class ServedConnection extends FrameReader {
     @Override
     void onSeated(Scratch ofLoop) {
         super.onSeated(ofLoop);
-        onReadThread = queue.loop.equals(channel.eventLoop());
+        balanced = queue.hasOthers() && queue.loop.equals(channel.eventLoop());
     }
 
     @Override
