@@ -51,7 +51,8 @@ class CoreAlarmTest {
     @Test
     void aThreadThatWorksButReadsNoGetIsStoppedUntilItDoes() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> safepoints.get() < 3, () -> false, () -> nowNanos += 2_000_000, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(
+                () -> safepoints.get() < 3, () -> false, () -> nowNanos += 2_000_000, safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(3);
     }
 
@@ -70,7 +71,8 @@ class CoreAlarmTest {
     @Test
     void aTurnThatIsDrawnOutOnASharedCoreStopsNobody() {
         AtomicInteger safepoints = new AtomicInteger();
-        CoreAlarm.endSpin(() -> nowNanos < 8_000_000, () -> false, () -> nowNanos += 600_000, safepoints::incrementAndGet);
+        CoreAlarm.endSpin(
+                () -> nowNanos < 8_000_000, () -> false, () -> nowNanos += 600_000, safepoints::incrementAndGet);
         assertThat(safepoints).hasValue(0);
     }
 
