@@ -219,6 +219,21 @@ class ChangesTest {
         });
     }
 
+    /** H1860. */
+    @Test
+    void aRegionThatHasJustBeenCutOffAnswersWithItsLag() {
+        Quiet.play(quiet -> {
+            quiet.put(1, 1);
+            Copy copy = new Copy(quiet).catchUp();
+            new Faults(quiet.world).cutOffRegion("east", 60_000);
+            quiet.runFor(7_000);
+
+            for (int call = 0; call < 4; call++) {
+                assertThat(copy.step().lagMs()).isGreaterThan(7_000);
+            }
+        });
+    }
+
     @Test
     void aTokenMustFitItsCall() {
         Quiet.play(quiet -> {

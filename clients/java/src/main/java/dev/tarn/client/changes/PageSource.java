@@ -38,7 +38,7 @@ public final class PageSource {
 
     record Answer(ChangePage page, long freshAsOfMs) {}
 
-    private record Try(Server server, long maxLagMs) {}
+    private record Try(Server server, long maxLagMs, long endMs) {}
 
     public PageSource(Loop loop, Transport transport, String region) {
         this.loop = loop;
@@ -52,12 +52,15 @@ public final class PageSource {
         Collections.rotate(servers, call.getPartition() + call.getPart() % Math.max(1, servers.size()));
         servers.sort(Comparator.comparing(server -> !server.getRegion().equals(region)));
         Queue<Try> tries = new ArrayDeque<>();
+        // A region that is cut off must have time left to ask its own lagging replicas.
+        long halfTimeMs = loop.nowMs() + (deadlineMs - loop.nowMs()) / 2;
         servers.stream()
                 .filter(server -> seemsUp(state, server))
-                .forEach(server -> tries.add(new Try(server, KEEPING_UP_MS)));
+                .forEach(server -> tries.add(
+                        new Try(server, KEEPING_UP_MS, server.getRegion().equals(region) ? deadlineMs : halfTimeMs)));
         servers.sort(Comparator.comparing(server -> !seemsUp(state, server)));
-        servers.forEach(server -> tries.add(new Try(server, 0)));
-        return ask(tries, call, deadlineMs, new TarnException(ErrorCode.UNAVAILABLE, "It has none"));
+        servers.forEach(server -> tries.add(new Try(server, 0, deadlineMs)));
+        return ask(tries, call, new TarnException(ErrorCode.UNAVAILABLE, "It has none"));
     }
 
     private boolean seemsUp(ClusterState state, Server server) {
@@ -67,10 +70,11 @@ public final class PageSource {
                 && loop.nowMs() - silentAtMs.getOrDefault(server.getName(), Freshness.NEVER) > SHUNNED_MS;
     }
 
-    private CompletableFuture<Answer> ask(Queue<Try> tries, ReadChanges call, long deadlineMs, TarnException last) {
-        Try next = tries.poll();
+    private CompletableFuture<Answer> ask(Queue<Try> tries, ReadChanges call, TarnException last) {
         long sentMs = loop.nowMs();
-        if (next == null || sentMs >= deadlineMs || isDenial(last)) {
+        tries.removeIf(late -> sentMs >= late.endMs());
+        Try next = tries.poll();
+        if (next == null || isDenial(last)) {
             return CompletableFuture.failedFuture(new TarnException(
                     last.code(),
                     "No replica gave the changes of partition " + call.getPartition() + ". " + last.getMessage(),
@@ -80,7 +84,7 @@ public final class PageSource {
                 .setReadChanges(call.toBuilder().setMaxLagMs(next.maxLagMs()))
                 .build();
         return transport
-                .call(next.server().getAddress(), message, Math.min(CALL_TIMEOUT_MS, deadlineMs - sentMs))
+                .call(next.server().getAddress(), message, Math.min(CALL_TIMEOUT_MS, next.endMs() - sentMs))
                 .thenApply(reply -> {
                     ChangePage page = reply.getChangePage();
                     silentAtMs.remove(next.server().getName());
@@ -100,7 +104,7 @@ public final class PageSource {
                                                 .equals(next.server().getRegion()));
                             }
                             boolean saysLess = last.code() == ErrorCode.OVERLOADED && !isDenial(cause);
-                            return ask(tries, call, deadlineMs, saysLess ? last : cause);
+                            return ask(tries, call, saysLess ? last : cause);
                         },
                         loop);
     }
