@@ -155,10 +155,6 @@ public final class FeedRules {
         }
     }
 
-    public static boolean hasLostMarks(Feed feed) {
-        return feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty();
-    }
-
     static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
         PutFeed put = command.getPutFeed();
         States.requireFormat(state, 4, "A feed of this release");

@@ -308,10 +308,6 @@ public final class LookupBatch {
         return streamKeys;
     }
 
-    int streamKey(int index) {
-        return forStream[index];
-    }
-
     Probe probe(int key) {
         return probes[key];
     }
