@@ -42,6 +42,8 @@ Giving the pile the lowest priority as well, so that new reads pass it, brought 
 Now a read that comes after demand has fallen below a quarter of the best always gets its full patience, and a surge is 1.2 times the best in place of 1.5. The table is from before that. Its worst case is now 7.8 s, and the rest is about the same.
 With half in place of a quarter, piles stayed, and reads failed for up to 10 s. `ManyClientsTest.thePileThatAnOverloadLeavesFailsNoLaterRead` failed 87, 16 and 153 reads before.
 
+[H1880](H1880-a-pile-prolonged-a-short-overload.md) has since replaced this step and the rule for a pile's priority.
+
 **Tests.** In `OverloadTest`, with the servers' real queue in simulated time. Before the fix they failed like this:
 
 | Test | Before |

@@ -160,6 +160,22 @@ class ManyClientsTest {
         assertThat(after.failed()).hasValue(0);
     }
 
+    /** The servers can answer about 1,000 reads a second, so what has piled up could keep them overloaded for long. */
+    @ParameterizedTest(name = "{0} clients, for {1} s")
+    @CsvSource({"4,1", "40,1", "40,2", "40,3"})
+    void aPileGivesWayToTheReadsThatComeAfterItsOverload(int clientCount, double seconds) {
+        start(6, clientCount, 24);
+        options = ReadOptions.DEFAULT;
+        cluster.nodes("").forEach(node -> node.workMsPerGet = 3);
+
+        offer(3000, seconds);
+        offer(800, 2);
+        Period after = offer(800, 8);
+        cluster.loop.runFor(10_000);
+
+        assertThat(after.failed()).hasValue(0);
+    }
+
     @Test
     void halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins() {
         start(6, 300, 8);

@@ -78,9 +78,8 @@ public final class FlowWindow {
     private void review() {
         long nowMs = lane.nowMs();
         List<Applicant> refused = new ArrayList<>();
-        queue.removeIf(
-                waiting -> nowMs - waiting.sinceMs >= patience.limitMs(waiting.patienceMs, waiting.sinceMs, nowMs)
-                        && refused.add(waiting.applicant));
+        queue.removeIf(waiting -> nowMs - waiting.sinceMs >= patience.limitMs(waiting.patienceMs, nowMs)
+                && refused.add(waiting.applicant));
         patience.count(-refused.size());
         reviewScheduled = false;
         scheduleReview();

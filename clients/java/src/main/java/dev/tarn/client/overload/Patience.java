@@ -8,10 +8,10 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Says for how long a {@link Tenant}'s reads may be kept back. A read waits for half of its timeout, so a burst, a stall or starved
- * servers fail nothing. It is refused after a short wait only if each of the last three half seconds has shown waiting to be useless:
- * a read as patient waited in vain, or reads came clearly faster than this tenant's have lately been answered <em>at best</em>. A pile
- * that grows shows nothing by itself, since it does so in every stall. See journal/bugs/H1710-a-stall-was-taken-for-an-overload.md.
- * Thread-safe.
+ * servers fail nothing. Refusals after a short wait begin only if the answers fell behind in each of the last three half seconds, and
+ * each showed waiting to be useless: a read as patient waited in vain, or reads came clearly faster than this tenant's have lately been
+ * answered <em>at best</em>. Falling behind shows nothing by itself, since it happens in every stall. See H1710 and H1880 in
+ * journal/bugs. Thread-safe.
  */
 public final class Patience {
     private static final long SHORT_MS = 8;
@@ -33,13 +33,14 @@ public final class Patience {
 
     private volatile long uselessMs;
     private volatile long lookedMs;
-    /** Since when demand has been under a quarter of the best. An overload's remains say nothing of reads that came after it. */
-    private volatile long ebbSinceMs = Long.MAX_VALUE;
+    /** In how many looks in a row reads came faster than answers. */
+    private int looksBehind;
+
+    private volatile long piledUntilMs = Long.MIN_VALUE;
 
     // The most patient read that has lately been refused.
     private long refusedPatienceMs;
     private long refusedMs;
-    private volatile int growingLooks;
     private int youngLooks;
     /** The most reads that were answered in a look. */
     private double best;
@@ -53,18 +54,21 @@ public final class Patience {
         waiting.addAndGet(reads);
     }
 
-    /** How long a read with this patience, which has waited since that time, may wait as things stand. */
-    public long limitMs(long patienceMs, long sinceMs, long nowMs) {
+    /** How long a read with this patience may wait as things stand. */
+    public long limitMs(long patienceMs, long nowMs) {
         lookIfDue(nowMs);
         if (waiting.get() > MOST_WAITING) {
             return 0;
         }
-        return patienceMs <= uselessMs && sinceMs < ebbSinceMs ? Math.min(SHORT_MS, patienceMs) : patienceMs;
+        return patienceMs <= uselessMs ? Math.min(SHORT_MS, patienceMs) : patienceMs;
     }
 
-    /** Whether the waiting reads are a pile that has kept growing. Neither a burst nor a caller that waits for its answers makes one. */
-    public boolean hasPiledUp() {
-        return growingLooks >= useless.length;
+    /**
+     * Whether a read that has waited since that time is left over from a pile, which built up while the answers kept falling behind.
+     * Neither a burst nor a caller that waits for its answers makes one.
+     */
+    public boolean isLeftOver(long sinceMs, long nowMs) {
+        return sinceMs <= piledUntilMs && nowMs - sinceMs > useless.length * LOOK_MS;
     }
 
     void onStarted(long nowMs) {
@@ -94,8 +98,14 @@ public final class Patience {
         best *= Math.exp(-elapsedMs / BEST_FADES_MS);
         youngLooks = best < 1 ? useless.length : Math.max(0, youngLooks - 1);
         best = Math.max(Math.max(best, done), youngLooks > 0 ? Math.min(asked, MODEST) : 0);
-        growingLooks = waiting.get() <= asked / 2 ? 0 : growingLooks + (asked > GROWTH * done + 1 ? 1 : 0);
-        ebbSinceMs = asked < best / 4 ? Math.min(ebbSinceMs, nowMs - elapsedMs) : Long.MAX_VALUE;
+        // Far below the best, it is the remains of an overload that hold the answers up.
+        boolean ebbs = asked + 1 < best / 4;
+        looksBehind = !ebbs && (done == 0 || asked > GROWTH * done + Math.sqrt(asked)) ? looksBehind + 1 : 0;
+        if (waiting.get() <= asked / 2) {
+            piledUntilMs = Long.MIN_VALUE;
+        } else if (looksBehind > 1) {
+            piledUntilMs = nowMs;
+        }
         boolean surges = asked > GROWTH * best + NOISE;
         // Once it is known, an overload outlasts a lull.
         if (nowMs - refusedMs > (uselessMs > 0 ? useless.length : 1) * LOOK_MS) {
@@ -103,7 +113,11 @@ public final class Patience {
         }
         System.arraycopy(useless, 0, useless, 1, useless.length - 1);
         useless[0] = surges ? Long.MAX_VALUE : refusedPatienceMs;
-        uselessMs = Longs.min(useless);
+        uselessMs = ebbs ? 0 : judge();
+    }
+
+    private long judge() {
+        return uselessMs > 0 || looksBehind >= useless.length ? Longs.min(useless) : 0;
     }
 
     /** Notes that a read has reached its limit, and returns its failure. */
@@ -116,7 +130,7 @@ public final class Patience {
         for (int look = 0; look < Math.min(useless.length, (nowMs - sinceMs) / LOOK_MS); look++) {
             useless[look] = Math.max(useless[look], patienceMs);
         }
-        uselessMs = Longs.min(useless);
+        uselessMs = judge();
         return TarnException.remote(
                 ErrorCode.OVERLOADED,
                 "Reads of " + dataset + " come faster than its servers, its quota or this client allow");

@@ -26,6 +26,8 @@ final class Recovery {
     private static final int AGEING = 8 * Priority.HALVING;
 
     private static final long SHORTEST_AGEING_MS = 2500;
+    /** Divides the priorities of a pile. If all were 0, the pile would pass a falling cutoff all at once. */
+    private static final int YIELDING = 8;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -58,9 +60,12 @@ final class Recovery {
     }
 
     int priority(long nowMs) {
-        // A pile that gained priority would flood the servers.
-        if (keptBackSinceMs == NEVER || tenant.patience.hasPiledUp()) {
+        if (keptBackSinceMs == NEVER) {
             return drawnPriority;
+        }
+        // A pile gets only what new reads leave, or it would prolong the overload that made it.
+        if (tenant.patience.isLeftOver(keptBackSinceMs, nowMs)) {
+            return drawnPriority / YIELDING;
         }
         // Mostly towards the end, or a client would get all its reads in by waiting, and never learn that the overload
         // lasts.
@@ -176,7 +181,7 @@ final class Recovery {
         // Its prefix may have turned out to be the overload.
         tenant = load.tenantOf(prefix, nowMs);
         tenant.patience.count(1);
-        long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), keptBackSinceMs, nowMs);
+        long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), nowMs);
         if (nowMs >= giveUpAtMs) {
             TarnException refusal =
                     tenant.patience.giveUp(request.dataset(), request.patienceMs(), keptBackSinceMs, nowMs);
