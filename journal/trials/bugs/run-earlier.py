@@ -16,6 +16,7 @@ STAND_INS = {
     "gateway/glide_mget_mixes_versions.py": ["glide_mget_of_tagged_keys.py", SHARED],
     "feeds/feed_upgrade_counts_an_id_twice.py": ["W1505-an-id-across-a-feeds-upgrade.py"],
     "versions/nightly_push_is_refused_for_good_after_one_addition.py": ["H1507-one-addition-blocks-the-night.py"],
+    "user/key_count_check_ignores_patches.py": ["W653-key-count-over-patches.py"],
     "spark/confirmed_hole_lifts_feed_checks.py": ["S609-confirmed-hole-lifts-feed-checks.py"],
 }
 VERDICTS = {0: "passed", 1: "SHOWN"}
