@@ -166,9 +166,59 @@ The guesses had been the cold JVM, the rehearsal and the stream's catch-up. It w
 Never pacing a server that serves nothing was tried first. `RebuildTest` demands that slow reads pace a restarted replica, so that was taken back. What is left is the last rows: once some replicas serve, their reads meet a cold JVM and cut the budget.
 A server with its own machine warms up before clients come, which this benchmark's doesn't.
 
-**The gain is shown only in `BudgetTest`,** where a rebuild now passes 700 MiB/s after 3 s. Two runs at 15 GB hit my limit of 185 s while they still loaded their data, which then had few cores and now has all.
+In `BudgetTest` a rebuild now passes 700 MiB/s after 3 s. The doubling was later measured by itself, with the next section's rule and five-core shape. A peer's budget passed 100 MB/s after 2 s in both runs with it,
+and after 6 s in a run without it. **The rebuild as a whole was no quicker:** 404 and 432 MB/s against 413, since the log gave what the peers did not, and the receiver's cores were probably the limit.
+
+## A returning server gives up its reads
+
+The target is 15 GB from busy peers at 800 MB/s, with a read p99 of 5 ms. On a quiet 32-core virtual machine, commit e92f039a got **about 100 MB/s, and had not finished after 110 s.**
 
     ./tarn bench clients lost-server --server-mb 300 --ballast-mb 14700 --peak 8000
+
+A trial build logged each period's judgement, with three servers on five cores. Once its small replicas served, the returning server got one to three reads a second, since clients found it slow. Each took its cold JVM 10 to 20 ms,
+and so cut its budget for receiving, which paces the log's turn too. The peer that I followed answered 20,000 keys a second, and its budget fell only because less was asked of it. One more cut came before any copy had begun: a refused get took 10 ms,
+and in another run 144, and the budget fell from 8,590 MB/s to 12. `ReadBaseline` can't excuse such reads, because it learns only while copies are at their floor.
+
+| Option | Result |
+|---|---|
+| Cut a budget only in periods with copies | Not built. It spares the first cut alone, and a restarted replica would take its backlog unpaced for a period, which `RebuildTest` forbids |
+| Ignore periods with few reads | Not built. No number suits both a quiet region and a busy one, and the reads would still be slow |
+| Clients avoid every server until all its replicas serve | Not built. It would change every restart, and one stuck replica would cost a whole server |
+| **When slow reads would cut the rebuild of a server that came back without its bases, the reads give way** | Chosen. Its neighbours had those reads while it was away |
+
+The server reports that it is warming, which clients and controllers of 0.5.0 understand, and then gets under 1% of its reads. Those no longer count for its budgets, while a lagging stream still does. It ends when the bases are whole, or when nothing has arrived for 10 s.
+Reads still pace it if one of its partitions has no other server in the region that is up, undrained and not warming. A server that has been whole since its start keeps its reads, so a drain's many receivers don't all stand aside.
+
+These are runs in turn on a quiet 32-core virtual machine, of e92f039a with and without the rule, beside 440,000 keys a second. The peers' files were in memory, so that a run loads its 60 GB in under a minute, and the returning server's were on the disk. No read failed in the five runs that reported.
+
+    JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=/dev/shm ./tarn bench clients lost-server --server-mb 300 --ballast-mb 14700 --peak 8000 \
+        --rebuild-seconds 33 --rebuild-in /var/tmp
+
+| Build | MB/s | Rebuilt | From the log, GB | Read p99 in each 10 s, ms |
+|---|--:|---|--:|---|
+| Before | | Its data took twice as long to load, and my limit of 200 s ended it | | |
+| After | 541 | 15.1 GB in 28 s | 11.3 | 13.0, 20.5, 22.9, 7.0 |
+| Before | 73 | 2.4 GB in 33 s, unfinished | 1.9 | 42.0, 4.8, 4.5, 3.2 |
+| After | 562 | 15.1 GB in 27 s | 10.7 | 11.1, 12.9, 5.2, 3.6 |
+| Before | 102 | 3.4 GB in 33 s, unfinished | 2.8 | 9.7, 8.3, 3.4, 3.1 |
+| After | 569 | 15.1 GB in 26 s | 10.2 | 14.9, 7.7, 4.0, 3.0 |
+
+**The rebuild is about six times as fast, and both targets are missed.** In the second and third windows, reads are slower than they were beside the slow rebuild. I found the cause of neither miss.
+
+- **The rate** was about 820 MB/s from the third second to the tenth, with 530 from the log and 290 from the peers. After 8 to 9 GB it fell to about 450 in all three runs, and both sources gave less although the server's budget was open.
+  The first four bases end just then, so the log's seats change hands. But the receiver may as well have run out of pages that the host had already supplied, or met the disk's limit. A run that receives into memory, and a profile of the receiver, would tell these apart.
+- **The p99** is the clients', so it doesn't say whether a source missed 5 ms. The returning server shares three of its four cores with the generator's collector, and those were 74 to 86% busy. It also runs without thread ranks or a warm-up, unlike a server with its own machine.
+  But the sources paid too: a key cost them 13.7 to 15.2 µs against 11.9, copies included, and the first window's median rose from 1.1 ms to between 1.5 and 2.1.
+
+With three servers on five shared cores and 4.3 GB, the rule gave 404 and 432 MB/s against 240 in one run. The generator's p99 was over 10 ms there with either build.
+One run, of the build without doubling, nearly stopped after 2 s and moved 17 MB/s, with its budget open and both sources stalled. The machine's disk was shared, and the kernel had counted long waits for it in those minutes. That was not proved to be the cause, and a second run didn't stall.
+
+A server that stood aside is ready as soon as its replicas serve, while clients take 7 s more to come back in full.
+
+## One limiter
+
+`Budget`, `LogTurn`, `Quotas`, `HotPrefix` and `WriteDebts` each keep a time until which they have been paid. That is a field and one or two lines in each, and they differ in their burst, in when they charge and in their locking.
+A shared class would have more lines than it replaced, so it was not written.
 
 ## Other runs for release 0.1.0
 

@@ -84,7 +84,7 @@ My time limit ended that run just after the kill. These are single runs of commi
 A dead server can't raise the peak. The healthy search ends at the first whole trial that fails, and one failed with a p99 of 5.25 ms, so 798 is too low. Against the slices' healthy peak, the scattered region holds 91% with one dead.
 So it holds 1.43 times as much after a failure, and perhaps up to 14% less before one, since busy clients spread a read over more servers. A region is sized for the failure, so scattering starts at 12 servers.
 
-**The rebuild missed its target of 800 MB/s,** and was not run at 15 GB. Beside 440,000 keys a second, 3 GB took 14.4 s, which is 209 MB/s, with a read p99 of 2.9 ms and no failed read. The log gave 1.9 GB of that.
+**The rebuild missed its target of 800 MB/s,** and was not run at 15 GB [until later](rebuilds.md#a-returning-server-gives-up-its-reads). Beside 440,000 keys a second, 3 GB took 14.4 s, which is 209 MB/s, with a read p99 of 2.9 ms and no failed read. The log gave 1.9 GB of that.
 But 0.3 GB took 13 s, and 5 s with slices. [The entry on rebuilds](rebuilds.md#the-fixed-delay) has the cause.
 
 ## What it costs when all is well
