@@ -25,13 +25,13 @@ depending on the minute. So variants took turns inside one server. [`trials/stal
 **The target of 1.5 is missed on both shapes, and only run 2 ended.** Its p99.9 met 2 ms with one key a message, and missed it with two. The host withheld 2 CPU-seconds from that run, and 159 and 187 from the others.
 In run 3 it took up to 16% of the cores, and the searches ended with nothing held. The old build did not run, so the gain of this entry's changes in held rate is not measured.
 
-**Run 1 is a real failure of Tarn's, and is not explained by stolen time.** Its p99 stayed at 6 to 10 ms all the way down to a core that was 60% busy, in trials with nothing stolen. We ended it after 450 s. The likely cause, which is **not verified**:
+**Run 1 is a real failure of Tarn's, and is not explained by stolen time.** Its p99 stayed at 6 to 10 ms all the way down to a core that was 60% busy, in trials with nothing stolen. We ended it after 450 s. The likely cause, which [a model has since reproduced](fresh-pages.md):
 
 - The machine was new, so the host had yet to supply most of its pages. [That costs 2.9 µs a KB](push-cost.md).
 - A base is written in whole huge pages, and the kernel zeroes one without yielding. That is 6 ms, twelve times a second, which no rank or alarm can interrupt.
 - A push avoids new pages by overwriting a retired base's files. But Valkey's search had ended, so Tarn's trials followed each other before those files could be wiped.
 
-If so, any server too large for spare files has these stalls on such a virtual machine. To test it, run `holes.py` on a new machine with spares turned off. Small pages would cure it, at a price in look-ups.
+If so, any server too large for spare files has these stalls on such a virtual machine. A server now turns to small pages when it meets a slow huge one.
 
 The shapes `-polling` and `-mtu1500` **still have no held rate,** and `main-job-tls` was not run. Their CPU at fixed rates is below.
 
@@ -81,7 +81,8 @@ Of 20 MB of garbage a second at 8,000 keys, the stream's two copies of each valu
 | Passing arrays to Netty's engine, so that no connection dirties a card | No shorter pauses, and 0.6% of CPU, which is noise | `engine-arrays.patch` |
 | Recycling the stream's records and chunks | Not built. Replies, keys and ids share those arrays, and nothing says when the last is done. It would halve the number of pauses, and shorten none | |
 
-**Not cured:** about 0.3 MB is promoted in each collection. So a one-core server should have a full collection every half hour or so. Two that were forced took 95 and 148 ms. No benchmark runs for that long.
+**Not cured:** about 0.3 MB is promoted in each collection. Two full collections that were forced took 95 and 148 ms. We first expected one every half hour, when the old generation's first 128 MiB are full.
+But in a test program with the server's collector settings, JDK 25 grew that generation up to the heap's limit without one. So by arithmetic they come every 3 hours with a heap of 1 GiB, and every day and a half with 8. No benchmark runs for that long.
 
 ## The read thread
 
@@ -134,4 +135,49 @@ They take a tenth of the core through a push, whatever the rate of reads, and a 
 ## What is left
 
 Over loopback with sleeping clients, C itself does 1.42 times Valkey with no feed and no push, so the target of 1.5 is out of reach there. An own loop and record layer would give Tarn about 15%, and halving the other threads 5%.
-First explain run 1. The next step after that is a pair of machines with real cards, since about a third of the present cost is this virtual machine's interrupts.
+The next step is a pair of machines with real cards, since about a third of the present cost is this virtual machine's interrupts.
+
+## A second look, near the peak
+
+Build 962a8a51 ran on five cores of another shared machine, whose host was faster. Each row is one trial of 30 s through a push and a swap, or several.
+
+| Thousand keys a second | Tarn: µs a key; the core's load; the worst window's p99 | Valkey: µs a key; load |
+|--:|---|---|
+| 21, six trials | 32.6 to 36.9; 67 to 78%; 1.2 to 2.8 ms | |
+| 26 | 32.9 and 32.7; 86%; 3.1 and 1.9 | 31.2; 75% |
+| 29 | 29.7; 88%; **8.0** | 29.6; 79% |
+| 32 | 29.7; 96%; **5.6**, and void | |
+
+Valkey's trials were all void, as the generator sent late, and the larger bursts flatter its CPU. Tarn's last four ran under `perf`.
+
+**Stalls no longer set the held rate here, and CPU does.** With the core 96% busy, the p99 was still about 5 ms. So halving the collections would gain little, and we did not build it.
+The profile from 26,000 to 32,000 is flat. These are shares of the core, of which 12% was idle:
+
+| | % |
+|---|--:|
+| The read thread | 72 |
+| Of that: BoringSSL; loading and copying the value; the kernel zeroing and filling the socket's pages; waking the client; finding a connection's objects | 12; 6; 6; 4.5; 3 |
+| The optimising compiler | 3.3 |
+| Fetching the push. Its cipher, checksums and copies in the JVM's own routines are 1.2 | 2.8 |
+| Sealing, wiping and compacting; the loop; storing the push | 2.0; 1.8; 1.7 |
+| Storing the stream; fetching it | 1.1; 0.9 |
+
+No other function of those other threads has over 0.6%. The socket's pages cost twice what they did on the earlier machine, and are the kernel's: this one zeroes every page that it hands out.
+**So the target of 1.5 stays missed, and no small change is left that would show in a held rate.**
+
+One push of about 35 was served only 80 s after its seal, with no warning in the server's log. Other programs kept the shared disk full of work then, and the sealing thread used little CPU. It was not traced.
+
+## The main job against 0.5.0
+
+On six servers a key cost 4 to 6% more than in 0.5.0, at the same held rate. On `one-server` at 750,000 keys a second, the read thread took 843 and 828 ns against 829 and 820, in two profiled trials each.
+In an unprofiled one it took 792 against 857, but the host withheld a tenth of the old build's time. Copying cost 20 ns more, though its code is the same, and the network's Java 10 less.
+Turn by turn in one server, in 301 turns each, where no change gave 0.998:
+
+| Without | The read thread's CPU | |
+|---|--:|---|
+| The alarm | 0.995 | Kept, for the tail |
+| The gets that are queued as samples | 0.996 | Kept, since the queue learns its pace from them |
+| Counting gets for the balance between threads | 0.993 | A lone thread no longer counts |
+| All three | 0.980 | |
+
+**The other 2 to 4% is not explained,** and did not show on one server. The client's new choice of servers and its hedges may make more messages, which we did not check.

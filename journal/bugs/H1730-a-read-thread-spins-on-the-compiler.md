@@ -29,7 +29,24 @@ Without that flag, at 4,000 gets of 100 keys, four starts each showed nothing: o
 Their number in a warm server, and at an overload, was not counted. A spin that begins after 20 ms without a get is not noticed, nor is one of the stream's threads.
 
 **The first rule was too eager.** It took 0.5 ms of work within 2 ms for a spin, and the figures above are its own. Where four servers share a core, an ordinary turn meets that, and a safepoint has to wait for idle-ranked threads behind the other servers' reads.
-In the next full run of the tests, `FullOverloadIT`'s quiet dataset had a p99 of 909 ms, where 33 is on record. That this was the cause is reasoned, as no safepoints were logged. The rule is now 10 ms of the thread's own time. **The eight starts have not been repeated with it.**
+In the next full run of the tests, `FullOverloadIT`'s quiet dataset had a p99 of 909 ms, where 33 is on record. That this was the cause is reasoned, as no safepoints were logged. The rule is now 10 ms of the thread's own time.
+
+**The 10 ms rule had a hole.** The watch ended as soon as the read thread used no CPU for 1.4 ms, which was meant to show that it was idle. But a spinning thread also loses the core to other threads,
+and it reads no get that would set the alarm again. The watch now ends only if the thread is also in native code, as it is while it waits for its sockets.
+
+The starts were repeated in two runs, each with two variants side by side. They count from 1.5 s after the first answer, for about 16 s, so their figures can't be compared with those above.
+
+| | Starts | With failed gets | With a quarter second of almost no answers | The gets that failed |
+|---|--:|--:|--:|--:|
+| No safepoints | 8 | 8 | 5 | 74,208 |
+| The 10 ms rule | 8 | 4 | 2 | 16,686 |
+| The same, in the second run | 9 | 5 | 1 | 4,654 |
+| **With the hole closed** | 9 | **2** | **0** | **2,619** |
+
+The runs differ by more than the last two rows do, so the gain is likely and not proven. A start now forces 57 to 71 safepoints in place of 30 to 47, and the longest took 20 ms.
+**One start still failed gets for 0.75 s.** Safepoints come in runs of three to seven, 14 ms apart, so one often doesn't end a spin. The compiler may be in native code, for which a safepoint doesn't wait.
+
+`FullOverloadIT` then missed only its known demands on speed, in one run on five cores where it asks for eight. Its quiet dataset had a p99 of 52 ms in the overload, and 124 beside the hot prefix. The build before did not run on those cores.
 
 **Tests.** `CoreAlarmTest` checks the rule, and can't make a JVM spin. Its case of a calm thread demanded that no alarm is set, and now that it is set at most 110 times a second and never rings.
 
