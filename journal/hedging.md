@@ -69,6 +69,8 @@ That peak is the saturated rate, so the two were at 82% of all that they can do.
 
 In simulation, two such servers that are three times as slow for 150 ms fail 392 reads. With no hedges at all they fail 199, with no pauses behind stalled servers 479, and with a longer patience as many as before.
 
+"No choice of replica helps" was wrong. [A later entry](kills.md) found three rules that kept those queues long, and has a hedge wait longer the fuller the servers are.
+
 With TLS and 15 KB, one read is 1.5 MB from a single core, and the search for a peak failed at its first step. At 206 reads a second p99 was 4.9 and 5.4 ms in calm, and 7.9 through a kill, with no failed read.
 
 One later run of `clients kill restarts --regions 1` searched for its peak while the host withheld 267 CPU-seconds, and found only 6,000. So it ran at 3,300 reads a second, and says nothing of the target.

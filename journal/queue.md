@@ -131,6 +131,7 @@ That `--peak` is the rate of a saturated server, so the survivors are nearly ful
 **A lead.** From 1 s into an overload `Rests` gives the optimising compiler a third of the core. The plain sender's answers fell by a fifth to a half in just that quarter second, in most of eight overloads, and the compiler
 had 12 to 20% of a survivor's core while its reads failed. A tenth was tried, in two starts each at 9,000 gets a second without a cache. In seconds 10 to 12 it answered 5,800 and 8,300 a second, against 6,200 and 8,600. In a later overload it answered 7,000 and 9,300, against 7,600 and 10,200.
 So it showed no gain, but [H1730](bugs/H1730-a-read-thread-spins-on-the-compiler.md) struck in those runs. Repeat them.
+The lead was right for kills: [the rests kept a survivor's backlog from draining](kills.md), and now begin only once it sheds.
 
 ## Arrivals
 

@@ -74,6 +74,28 @@ In some starts nothing was answered for over a second, well after the port had o
 
 Next: time that wait; then count the processor's time of the replicas' opening under a stream, where the loop and the quick compiler share the core equally.
 
+## Measured again
+
+At commit e92f039a or just before, on a quiet machine of 32 cores, `blackout` failed its last read after **4.9, 4.9, 4.6 and 10.7 s** (target 3.5), and `power-cut` after **7.8, 10.3 and 8.8 s** (target 10).
+
+One run of `blackout --regions 1 --peak 28000` on eight cores, with the caches, took 4.6 s. Each thread's time was sampled.
+
+| Seconds after the kill | What a server's core did |
+|---|---|
+| To 0.3 | The benchmark waits for the dead processes, and launches new ones |
+| To 1.4 | The JVM starts, and logs its first line. The compilers take about 0.35 s of that |
+| To 2.85 | The replicas open. The quick compiler takes about 0.6 s |
+| To 3.15 | The server only waits, probably for the next proof of the log's end |
+| To 4.6 | It answers in cold code, and sheds. The rehearsal takes up to a fifth |
+
+No one step would give the 1.1 s, and none was changed.
+
+**The run of 10.7 s left no timeline, so its cause is inferred.** In the run above, the three warm-ups ended between 8.1 and 8.6 s, before the compiler was done. A server that had ended its warm-up ranked better than one that had not,
+though it was as cold. So the first to end got all reads, which are three quarters of a warm server's peak. For that half second the last server's read thread fell to 4% while another's rose to 56%, and reads were slow.
+
+In [the simulation](trials/kills/simulation.patch), three servers that can each answer 4,000 reads a second got 7,000. If one ended its warm-up 0.5 or 2 s before the others, 29 and 50 reads failed, and 2,100 and 7,900 took over 5 ms.
+The two ranks are now one, and no read is slow there. `ManyClientsTest` has the case, which failed 78 reads before. **The benchmark was not run again here.**
+
 ## What stays
 
 - **The class archive** serves what has no cache: short commands, crowded local clusters and the tests. Twelve such nodes had a quorum after 5.8 s with it, and after 9.6 without, in one run each.
