@@ -28,16 +28,16 @@ This run of the model failed 3,264 reads. Each survivor is offered 545 reads in 
 So three of Tarn's own rules turned a hiccup into an overload.
 
 1. **The server rested because it had a backlog.** `Rests` took waits of 5 ms for an overload. A tenth is most of what a survivor has to spare, so the backlog stayed, and that earned the compiler a third.
-2. **Hedges went from one queue to the other.** A kill needs about 100 repeated calls, and got 460 to 500. Two hundred calls too many cost each survivor as much as a pause of 30 ms.
+2. **Hedges went from one queue to the other.** A kill needs about 100 repeated calls, and got 460 to 500. The excess costs each survivor about as much as a pause of 30 ms.
 3. **A server with a long queue looked better than one with a short queue.** Clients stop steering by waits once there is a cutoff, but the test for that also held at any wait over 10 ms. In another run one survivor had waits of 30 to 45 ms while its neighbour had 1 to 5.
 
 The timelines show the rests by their times and sizes. They were not logged themselves.
 
 ## Wrong guesses
 
-- **That the survivors' own reaction is costly.** Their loop takes 5 to 9 ms in the first 100, where it usually takes 1 to 6. The first deoptimisation came after 0.3 to 1 s, in two of the runs none did, and none was of the look-up.
+- **That the survivors' own reaction is costly.** Their loop takes 5 to 9 ms in the first 100, where it usually takes 1 to 6. Of four runs, one logged no deoptimisation on them. In the others the first came after 0.3 to 1 s, and none was of the look-up.
 - **That deoptimisation doesn't matter at all.** The generator logs 30 to 60 traps in the first quarter second, in spite of [the practice](client-practice.md). A profile gave its 100 clients 310 ms more in the first 400, a third of it in the interpreter, and the compilers about 250.
-  One client would not notice its 3 ms. A hundred on four cores do: with servers at full speed they failed 0, 16 and 407 reads at 11,000, 13,200 and 16,500 a second, while the survivors were under 80% busy. That was left as it is.
+  One client would not notice its 3 ms. A hundred on four cores do: with servers at full speed they failed 0, 16 and 407 reads at 11,000, 13,200 and 16,500 a second, while the survivors' read threads were at most 80% busy. That was left as it is.
 - **That reported waits should weigh heavily.** See the second table.
 
 ## What each change gains
@@ -55,10 +55,11 @@ Cells are reads over 5 ms, of 45,000, as the mean of two or three seeds. After a
 | Both, with 32 times | 3,285 | 322 | | 237 | 762 |
 | Both, but 32 times the mean wait of the server that would get the hedge | 3,215 | 309 | 8,456 | 241 | 735 |
 
+The rows that lost also differ a little in how the mean is smoothed and capped, and weigh waits as the second row of the next table does.
 The later hedge has a price: where two other servers have room, 0.2% of reads now sit out a stall. The last row lost by reasoning. A wide read hears from each server seldom, so one stall would bar it from hedges for most of a second.
 The first column is near its floor, since a backlog of 26 ms takes 210 to drain. Answering the newest get first would keep most reads quick, and fail the old ones. It was not built.
 
-Steering by waits first failed `OverloadTest.aBriefExcessThatFitsInShortTimeoutsLosesNothing`. A busy client knows its own calls in flight, and a dice throw that made a server four times as costly overruled them.
+Steering by waits first failed `OverloadTest.aBriefExcessThatFitsInShortTimeoutsLosesNothing`. A busy client knows its own calls in flight, and a dice throw that made a server four times as costly overruled them. All rows here have the later hedge.
 
 | A server that is put off for its waits | Of 12 variants of that test, those in which reads failed | One of three stalls 40 ms in 50 |
 |---|--:|--:|
@@ -87,7 +88,7 @@ At 21,500, which is more than the model's peak, one run before failed no read, w
 ## A rolling restart
 
 One run of `tarn bench clients restarts --regions 1 --peak 26000` at e92f039a, with the caches and without the model's extra cost, **failed no read of 1.29 million, and its worst p99 was 3.6 ms.** It took 85 s.
-It had eight cores, and is marked doubtful. The calm window before it had 11 ms, while other work used the generator's cores.
+It had eight cores, and is marked doubtful. The calm window before it had 11 ms, probably since other work used the generator's cores.
 The survivors' read threads were only about 60% busy, so this machine's peak is higher than 26,000. It was not searched for, and the run was not repeated with the changes.
 
 ## Left
