@@ -217,7 +217,7 @@ A server that stood aside is ready as soon as its replicas serve, while clients 
 
 ## One limiter
 
-`Budget`, `LogTurn`, `Quotas`, `HotPrefix` and `WriteDebts` each keep a time until which they have been paid. That is a field and one or two lines in each, and they differ in their burst, in when they charge and in their locking.
+`Budget`, `LogTurn`, `Quotas` and `WriteDebts` each keep a time until which they have been paid. That is a field and one or two lines in each, and they differ in their burst, in when they charge and in their locking.
 A shared class would have more lines than it replaced, so it was not written.
 
 ## Other runs for release 0.1.0
