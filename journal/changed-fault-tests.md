@@ -512,3 +512,31 @@ The simulated user's puts became long, so that the log forms spans, and that shi
 |---|---|---|
 | `UserRollouts` | A new schedule rolled a group back to a version with `--keep-patches`, which gave exactly the served rows. Tarn refuses that, and the model expected a new version | That one refusal is accepted, and only if every member's rows would stay the same |
 | `features.py` | `pause_client` and `stutter` strike a Java recorder, which it doesn't have, so the script ended with an error | It leaves those two faults out. `run` still has them |
+
+## After the change feed
+
+A model that wrote none of these changes read them. The first table has those that an earlier review had left, and the second those from `e92f039a` to `c2b41eff`.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `SlowRestoreIT` | As strict | Two cases say `--separate-keys`, and write no key of the feed. Their assertions are the same, and a new case covers the wait without that option |
+| `FeedModelIT` | **It wasn't, and is again** | It sent no new run after a loss, even when a restore came first and Tarn would take one. Now it does, and that case passed with seed 2, which takes this path. Its restores always say `--separate-keys` |
+| The tests' Kafka producers | Stricter | One request at a time changes only how the source topic is filled. `FedDataset` now fails if a send does |
+| W641's adapted script | As strict | It only gains `--run 1`. Like the original, it passes if the restore is refused |
+| S635's adapted script | **It wasn't, and is again** | Taking each cut delayed the next push, so a run had 6 in place of about 11. Nor did anything notice refused pushes. The cut is now taken in the background, and most pushes must succeed. It passed with 8 of 8, purged after 84 s |
+| `ChecksIT`, against 0.5.0 | It follows the manual | Four cases on `--as-of now`, ages and `--rewind` went with those options. `AsOfIT` has their refusal, and a time later than the files, for a push, a patch and a redirect. `UsageTest` has the bare `--confirm`. Three cases are new |
+| `Recorder`, against 0.5.0 | The same | Token by token it differs in its package, a charset and one pair of brackets |
+
+| Test | Verdict | Why |
+|---|---|---|
+| `ChangeReads` | Stricter | It has a consumer that dies at patches. A listener on a canary was compared with a consumer, which never follows one. The oracle now judges it |
+| `UserRollouts`, `WayBack` | They follow the manual | A rollback may make no version only if it names the served rows, and a repeat must give the same number. Rejected pushes are promised last. That promise now rests on Tarn's own list of versions |
+| `RestsTest`, `CoreAlarmTest`, `ServerWatchTest` | As strict | They follow new arguments, and keep their limits |
+| `ManyClientsTest`, `WideReadsTest`, `RebuildTest`, `ChangesTest`, `RankingSchedulesTest`, `KeptVersionsTest`, `AdminCommandsIT`, `ReleasesIT`, `PlantsTest`, `judge.py` | Stricter | They gain cases or demands |
+| The checker's new reads | Stricter | No old read is judged more mildly. A kept version's `NOT_FOUND` is excused if no controller says whether it is kept |
+| The checker's upgrade | **Fewer old clients** | Recorders of 0.5.0 can't read the compressed log, so one region must be new. The default had made two new, and now makes one |
+| `features.py` | As strict | It excuses the checkpoint that an acceptance kept by that version's first listing, which a later checkpoint can't replace |
+| W653's stand-in | Stricter | Its pushes name a cut, and the check of the key count must be what stops the short one |
+| `bench clients lost-server` | As strict, if its line is read | A rebuild that runs out of time is now reported as unfinished, with a rate, and no longer ends the run |
+| The drill | **Its start is easier** | It had collapsed in its warm-up, and clients now connect in turn before that. No judged window is shorter, but nothing in it meets a crowd's first handshakes. The write rates went back up |
+| The promise on short overloads (H1880) | **Weaker than the plain 2 s** | "6 s after" is tighter than "9 s from its start" for an overload of under 3 s, and looser for a longer one. The measured worst is 8.8 s from the start |

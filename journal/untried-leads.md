@@ -48,6 +48,17 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 - The control of S635's script ended on a 404 for erasure 1.
 - A grown dataset with `--keep 3` and `--purge-within 60s` still waited for two pushes and a trim after 18 minutes. Those included restores, three restarts of the cluster and an abandoned push.
 
+## Erasures, consumers and twins
+
+[A later test](tests-of-erasures-and-consumers.md) ran the leads on twin log nodes, rewritten patches, lag beside damage, and compressed lists. It left these.
+
+- A twin on a snapshot of the whole machine, or at the first process's address. The guard knows a copied folder, and rebuilds it under a new identity. Nor was a twin aimed at the instant when the quorum changes its leader.
+- A damaged base that can't be copied again for minutes, while the other version is read.
+- W1842's other half: two lagging replicas, of which one has a rewrite by 0.5.0, may show one session an erased row as absent and then as present.
+- A consumer during an upgrade, while a server of 0.5.0 writes a rewrite and a prefix is erased.
+- A merge of patches that were rewritten for an erased prefix, with a consumer that was away. No test has that part of W1841's fix.
+- Consumers that stay away through several steps in the random runs, beside compaction and held pushes.
+
 ## Versions
 
 - No tester has met the check of checkpoints with faults, accepted losses or groups.
