@@ -77,6 +77,40 @@ taken for dead at the start, a release took up to 1.2 s, new leaders 3.3 s, and 
 Release 0.2.0, on 22 shared cores, was quicker in places, and the cause was not looked for. A release took 0.10 to 0.15 s, new leaders 1.8 to 2.2 s, and a plan 0.75 s. Its controller idled on 0.21 cores,
 and a change cost a server 12 ms. A client's cost for a change, then 6 ms, is now lost in the noise.
 
+## With TLS and wide reads
+
+The first such run [collapsed in its warm-up](drill.md#the-first-try-with-wide-reads). A model then ran three times on four cores: 3 × 33 servers, with the same clients, partitions, messages and writes to a server.
+It has a sixth of the servers on an eighth of the cores, and all 300 clients and six controllers, so it is more crowded than the drill. It filled its cores each time, and never reached its end.
+
+| Suspect | What the model showed |
+|---|---|
+| The clients' handshakes | Confirmed. All clients connected at their first read, at about 4 ms of CPU a connection for both ends. That filled the cores through the warm-up, and the first window's p99 was 6.5 s |
+| 60,000 connections | Too few. Where 9,900 were expected there were 30,000, for the reasons below |
+| Kafka's TLS | Confirmed for pushes: 29% of a servers' process and about 38% of a log node, in one profile of each |
+| Cold JVMs | The interpreter had 6 to 16% of the samples. With no client the model idled on about 2 cores |
+
+- **A stale control state sent each client to every server.** When the log is late all sources are stale, so a client tried two more each second, in all regions, and kept each connection. That made the log later still.
+  Past 20 sources it now tries a new one every 5 s. In `StaleSourcesTest` a minute's stall makes at most 32 connections, where it made 121. The relays still try each other at full speed, but they are only 40 in a region.
+- **The drill now connects a generator's clients in turn,** and waits for that before it fixes second 0. In the model this took about 45 s, no read of it failed, and the warm-up ended on 3.3 cores with a p99 of 0.3 s in the first window.
+  That run had the change above and the compiler's flags below too, so the gains can't be told apart. It collapsed ten seconds later, as the recorded writes began.
+- **A client with mostly small reads opens a second connection to each server for its wide ones,** inside those reads. That is by design, and doubles the connections of `one-machine.toml`. It was left, and the drill opens them beforehand.
+- **An overloaded log can stay overloaded through handshakes.** A build took the model's cores for a while in a push. Three minutes later nothing had recovered: one log node closed 27 connections a second, and even its peers failed to connect within 3 s.
+  Kafka's clients give a handshake 1 to 4 s and then start again. **This is not fixed.** It was seen only with a third of a core for each log node.
+
+### Cheaper TLS for Kafka: two tries, neither kept
+
+| CPU for both ends, one run each on one core | The 10 first handshakes, each | After 260, each | A megabyte, of the first 48 |
+|---|--:|--:|--:|
+| The quick compiler alone, as in a crowded cluster | 71 ms | 20 ms | 121 to 131 ms |
+| Both compilers, as in production | 116 ms | 17 ms | 15 to 21 ms |
+| [The optimising compiler for the ciphers alone](trials/drill/ciphers.options) | 153 ms | 13 ms | 0.6 to 1.3 ms |
+
+The last row gained nothing in the model: its two pushes took 55 and 47 s, against 45 and 51. Counting calls in all other code probably costs what the cipher saves.
+
+[BoringSSL's engine under Kafka](trials/drill/kafka-on-boringssl.patch) passed its unit tests, with Kafka's own transport and either engine at the other end. Its first form kept every log node from starting, which the integration tests showed,
+but only after it had gone to the pilot's machines. Mended, it **hung a push** there: the log nodes' network threads were busy in `FileRecords.writeTo`, followers lost their connections, and 490 MB were not written after 55 s.
+With the JDK's engine the same push took 20 s. The cause was not found, and the gain was never measured. Whoever tries again should first test `transferFrom` against a full socket.
+
 ## What is left
 
 - Polls and proofs still name every partition. At 30 replicas a server, handling them was under a tenth of its idle CPU.

@@ -185,3 +185,20 @@ One machine can't answer them: it carries a fifteenth of these reads, has no dis
 
 A pilot of 3 × 60 servers comes first, with the same servers to a machine and the same reads to a generator. It asks how many wide reads these machines' network carries before its floor rises,
 and whether a log node carries its share of 3,333 writes a second, which was the plan's rate before its values grew from 1 KB to 8.
+
+## The pilot with wide reads
+
+It had 31 machines, and the client of `e92f039a` with the change to stale sources. Hosts stole 7% of the mean servers' machine, and a fifth to a third of a log node's.
+
+**The network carries the plan's reads three times over.** Echoes alone got batch-gets of 100 values on 60 servers. The plan has 30 a second for each generator, and 45 with a region away. None failed.
+
+| Reads a second for each generator | 15 | 30 | 45 | 60 | 90 | 135 |
+|---|--:|--:|--:|--:|--:|--:|
+| MB/s | 12 | 25 | 37 | 49 | 74 | 111 |
+| p50 in ms | 16, 11 | 14, 13 | 14, 19 | 21 | 19 | 19 |
+| p99 in ms | 108, 58 | 62, 141 | 71, 96 | 84 | 96 | 98 |
+
+**A log node of 4 cores doesn't carry 1,111 writes of 8 KB a second** beside 1,160 partitions. It took in 30 MB/s and sent 50, and its threads waited for a core far longer than they ran. Saves took 4 to 14 s at p99 until the push had ended,
+34,863 writes were not confirmed, and only 629 of 1,161 rebuilds ended in a drain of 60 s. No read failed, and all eight promises were kept. So the large run gets its 3,333 writes back, on nine log nodes a region in place of three.
+
+Where a machine paused or died, p99 was 293, 401 and 324 ms, and the floor's 33, 141 and 51. That led to [a change to hedges](hedging.md#many-silent-servers-at-once). In the push one window had 590 against 111, which was not explained.

@@ -61,6 +61,20 @@ Timestamps in each read showed where a stall's cost went. These are medians of a
 The first step alone gained nothing, since the usual time still had to pass, and in a wide read that is the client's own 2.3 ms. Together they cut a stall's cost from 1.15 ms to 0.52, with no more repeats (0.15 a read).
 What is left is the margin, the thread's wake-up, planning the hedge in cold code, and its round trip, at about 0.15 ms each. Calls abroad, and calls that were sent alone, keep their whole usual time.
 
+## Many silent servers at once
+
+In [a drill on separate machines](drill.md#the-pilot-with-wide-reads), p99 was 290 to 400 ms in each window in which a machine paused or died, and the floor's was 33 to 141. That is the time after which a silent server counts as dead.
+A read of 50 calls earns three hedges, and meets 17 silent servers when a zone stops. So we took the budget for the cause. The drill recorded no hedges, so only simulation shows that.
+
+Now a read of ten calls or more hedges without paying once a server has said nothing for 20 ms and two round trips, while others answered and reported no queue. Such a server does no work, and new reads avoid it anyway, so no load is doubled.
+Narrower reads keep the budget, since in a small region all the hedges would go to one or two servers.
+
+| `WideReadsTest`: one read a second on 150 servers, in simulated ms | Before | Now |
+|---|--:|--:|
+| The slowest read once 15 are silent | 3 | 3 |
+| The same once a zone's 50 are | 365, and nine reads in a row took over 300 | 32 |
+| Calls a read meanwhile, probes included; 38 in calm | 45.5 | 45.7 |
+
 ## Kills
 
 [A trial](trials/client-slow-calls.patch) logs each slow call by server and cause. With it, `clients kill --regions 1 --peak 28000` ran twice on a quiet machine of 32 cores, at commit 583942b1.
