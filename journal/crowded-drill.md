@@ -92,7 +92,7 @@ It has a sixth of the servers on an eighth of the cores, and all 300 clients and
 - **A stale control state sent each client to every server.** When the log is late all sources are stale, so a client tried two more each second, in all regions, and kept each connection. That made the log later still.
   Past 20 sources it now tries a new one every 5 s. In `StaleSourcesTest` a minute's stall makes at most 32 connections, where it made 121. The relays still try each other at full speed, but they are only 40 in a region.
 - **The drill now connects a generator's clients in turn,** and waits for that before it fixes second 0. In the model this took about 45 s, no read of it failed, and the warm-up ended on 3.3 cores with a p99 of 0.3 s in the first window.
-  That run had the change above and the compiler's flags below too, so the gains can't be told apart. It collapsed ten seconds later, as the recorded writes began.
+  That run had the change above and the compiler's flags below too, so the gains can't be told apart. It collapsed in its second window, soon after the recorded traffic had begun.
 - **A client with mostly small reads opens a second connection to each server for its wide ones,** inside those reads. That is by design, and doubles the connections of `one-machine.toml`. It was left, and the drill opens them beforehand.
 - **An overloaded log can stay overloaded through handshakes.** A build took the model's cores for a while in a push. Three minutes later nothing had recovered: one log node closed 27 connections a second, and even its peers failed to connect within 3 s.
   Kafka's clients give a handshake 1 to 4 s and then start again. **This is not fixed.** It was seen only with a third of a core for each log node.
@@ -110,6 +110,47 @@ The last row gained nothing in the model: its two pushes took 55 and 47 s, again
 [BoringSSL's engine under Kafka](trials/drill/kafka-on-boringssl.patch) passed its unit tests, with Kafka's own transport and either engine at the other end. Its first form kept every log node from starting, which the integration tests showed,
 but only after it had gone to the pilot's machines. Mended, it **hung a push** there: the log nodes' network threads were busy in `FileRecords.writeTo`, followers lost their connections, and 490 MB were not written after 55 s.
 With the JDK's engine the same push took 20 s. The cause was not found, and the gain was never measured. Whoever tries again should first test `transferFrom` against a full socket.
+
+### The run of 3 × 200
+
+`tarn bench drill local lab/verify/drills/one-machine.toml --servers 200 --tls --floor` ran once at `c2b41eff`, alone on 32 cores. It now reaches its verdict, in ten minutes, and **it failed**.
+Of about 11,400 wide reads 41 failed, Fresh broke twice, and no window met the floor of 7.5 to 8.4 ms. The other seven promises were kept, no write failed, and all 832 rebuilds ended in time.
+
+It is scaled down. Each region has 20 wide reads and 50 writes a second on 160 MB, beside 60 recorded reads and writes. The recorded dataset has 400 partitions, where the drill without TLS had 2,000.
+The clients connect before the warm-up, so nothing judged meets a crowd's first handshakes.
+
+| From second | Phase | p50 in ms | p99 in ms | Failed reads | Largest lag in ms | Busy cores |
+|--:|---|--:|--:|--:|--:|--:|
+| 0 | steady | 14.5 | 315 | 0 | 2,672 | 25 |
+| 10 | rollout | 41.2 | 342 | 0 | 6,473 | 31 |
+| 20 | rollout | 24.7 | 369 | 0 | 5,849 | 31 |
+| 30 | rollout | 20.2 | 514 | 0 | 3,057 | 32 |
+| 40 | rollout | 21.4 | 375 | 0 | 5,221 | 31 |
+| 50 | pause | 60.2 | 1,794 | 0 | 7,771 | 29 |
+| 60 | pause | 5.3 | 770 | 0 | 3,229 | 20 |
+| 70 | pause | 268.3 | 3,752 | 0 | 8,086 | 32 |
+| 80 | drain | 2,129.9 | Failed reads | 28 | 41,209 | 32 |
+| 90 | drain | 327.7 | Failed reads | 13 | 22,193 | 32 |
+| 100 | drain | 75.3 | 1,491 | 0 | 10,073 | 31 |
+| 110 | drain | 10.3 | 301 | 0 | 4,984 | 25 |
+| 120 | drain | 26.1 | 946 | 0 | 5,119 | 25 |
+| 130 | drain | 20.7 | 684 | 0 | 5,308 | 27 |
+| 140 | drain | 6.5 | 328 | 0 | 5,008 | 22 |
+| 150 | restored | 4.3 | 54 | 0 | 1,594 | 19 |
+| 160 | loss | 61.7 | 1,008 | 0 | 7,989 | 21 |
+| 170 | loss | 4.9 | 88 | 0 | 1,741 | 13 |
+| 180 | loss | 4.7 | 38 | 0 | 1,548 | 15 |
+
+**The rate leaves a third of the cores free only in calm.** The end of the warm-up took 20 cores, without the recorded traffic: the log nodes 9.5, the servers 7.8 and the generators 2. With no request at all it was 15.
+So the 1,600 missing partitions don't fit. Creating 400 kept the 18 cores of the servers full for over 20 s, and the rollout filled the machine for 40 s.
+
+**All failures fell into the 40 s in which the cores were full after the paused servers woke.** The drain and the deaths came 10 and 13 s into that. Controllers took living servers for dead in every region, and replicas fell up to 42 s behind.
+
+- The 41 reads were refused as overloaded, between seconds 80 and 100. The record keeps one message for each window, so it can't say whether a server or the client's own window refused each.
+- The two stale reads were west's, near second 91, while that region was drained. They lacked writes that were 11 and 12 s old, and reported lags of 16 and 18 s, so Lag was kept. Why no fresher replica answered is not recorded.
+- The generators went from 3 cores to 7 meanwhile. Handshakes with the woken servers and with other regions probably took those, but no profile was taken.
+
+In the rollout there were 186,000 connections to servers, of which 49,000 were there before any client. The suspected 60,000 were a third of the truth.
 
 ## What is left
 

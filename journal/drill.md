@@ -168,7 +168,7 @@ The one machine's recorded dataset has 400 partitions in place of 2,000, since t
 
 `trials/full-size` now takes any plan, makes the certificates and the timetable, and needs [one command on each machine](trials/full-size/README.md). It ran once with 3 × 4 servers as 22 processes on five cores, with TLS and such reads, and passed:
 all eight promises were kept, and no read or write failed. Its clean-up then killed by saved process ids, some of programs that had long ended, and probably hit another test's log node. An id now counts only with its process's start time; that was tried alone, not in a drill.
-Neither large plan has run yet. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.
+Neither large plan had run then. On separate machines the floor is `bench merge` of the echoes beside the drill, and `check` doesn't judge p99 against it.
 
 ## The first try with wide reads
 
@@ -202,3 +202,62 @@ It had 31 machines, and the client of `e92f039a` with the change to stale source
 34,863 writes were not confirmed, and only 629 of 1,161 rebuilds ended in a drain of 60 s. No read failed, and all eight promises were kept. So the large run gets its 3,333 writes back, on nine log nodes a region in place of three.
 
 Where a machine paused or died, p99 was 293, 401 and 324 ms, and the floor's 33, 141 and 51. That led to [a change to hedges](hedging.md#many-silent-servers-at-once). In the push one window had 590 against 111, which was not explained.
+
+## 3 × 300 with wide reads
+
+It ran once, with the code of `c2b41eff`, on 151 virtual machines of 4 cores, with TLS and round trips of 30, 50 and 80 ms. Each region had 300 wide reads and 3,333 writes a second, of 8 KB on average, and the push was 2.4 GB.
+Ten servers shared a machine, without the optimising compiler. The machines' network runs through tunnels that use their cores, and their processors differ.
+
+1. **No read failed, of 307,000 wide and 62,000 recorded ones, and all eight promises were kept.** But 44,478 of 3.4 million writes were not confirmed, all in the rollout, so the drill **failed**.
+2. **Only 7 of 34 windows were within 1.25 times the floor.** The median window had 1.7 times, and the worst 15.
+3. **2,067 of 2,101 rebuilds ended in the drain.**
+
+Times are in ms. The floor's echo sends about 63 messages a read, where Tarn sends about 50. It loses no servers, and keeps its rate when a region is away.
+
+| From second | Phase | p50 | p99 | The floor beside it: p50 | p99 | Ratio | Unconfirmed writes | Save p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 0 | steady | 46 | 864 | 49 | 623 | 1.39 | 0 | 901 |
+| 10 | steady | 35 | 262 | 47 | 208 | 1.26 | 0 | 6,160 |
+| 20 | steady | 36 | 276 | 47 | 279 | 0.99 | 0 | 2,441 |
+| 30 | rollout | 39 | 315 | 50 | 276 | 1.14 | 2,784 | 2,916 |
+| 40 | rollout | 50 | 1,130 | 49 | 283 | 4.00 | 15,130 | 12,976 |
+| 50 | rollout | 56 | 1,098 | 49 | 249 | 4.41 | 12,323 | 13,107 |
+| 60 | rollout | 49 | 1,294 | 47 | 453 | 2.86 | 6,412 | 11,469 |
+| 70 | rollout | 37 | 758 | 43 | 264 | 2.87 | 3,459 | 10,551 |
+| 80 | rollout | 43 | 520 | 47 | 214 | 2.43 | 686 | 7,897 |
+| 90 | rollout | 43 | 926 | 46 | 295 | 3.14 | 2,391 | 11,862 |
+| 100 | rollout | 34 | 403 | 41 | 272 | 1.48 | 1,070 | 7,700 |
+| 110 | rollout | 29 | 618 | 34 | 198 | 3.13 | 9 | 2,327 |
+| 120 | pause | 29 | 432 | 25 | 165 | 2.62 | 0 | 1,020 |
+| 130 | pause | 22 | 220 | 28 | 223 | 0.99 | 0 | 1,032 |
+| 140 | pause | 30 | 362 | 36 | 268 | 1.35 | 0 | 1,196 |
+| 150 | pause | 22 | 191 | 29 | 213 | 0.90 | 0 | 909 |
+| 160 | drain | 34 | 377 | 31 | 218 | 1.73 | 0 | 1,204 |
+| 170 | drain | 27 | 231 | 28 | 175 | 1.32 | 0 | 844 |
+| 180 | drain | 25 | 259 | 28 | 159 | 1.63 | 0 | 676 |
+| 190 | drain | 35 | 449 | 31 | 240 | 1.87 | 0 | 1,004 |
+| 200 | drain | 38 | 391 | 33 | 236 | 1.66 | 0 | 938 |
+| 210 | drain | 33 | 319 | 30 | 201 | 1.59 | 0 | 799 |
+| 220 | drain | 33 | 326 | 36 | 203 | 1.61 | 0 | 856 |
+| 230 | drain | 31 | 336 | 36 | 262 | 1.28 | 0 | 672 |
+| 240 | drain | 29 | 358 | 32 | 561 | 0.64 | 0 | 750 |
+| 250 | drain | 32 | 315 | 35 | 651 | 0.48 | 0 | 819 |
+| 260 | restored | 30 | 2,032 | 37 | 268 | 7.57 | 0 | 840 |
+| 270 | restored | 28 | 408 | 37 | 352 | 1.16 | 0 | 4,719 |
+| 280 | loss | 291 | 2,818 | 39 | 1,221 | 2.31 | 0 | 5,472 |
+| 290 | loss | 114 | 2,982 | 27 | 194 | 15.41 | 0 | 737 |
+| 300 | loss | 60 | 1,278 | 25 | 177 | 7.21 | 0 | 799 |
+| 310 | loss | 47 | 688 | 25 | 178 | 3.86 | 0 | 1,163 |
+| 320 | loss | 51 | 1,090 | 25 | 181 | 6.01 | 0 | 983 |
+| 330 | loss | 65 | 938 | 27 | 202 | 4.65 | 0 | 864 |
+
+**Our guess that 3,333 writes would fit on nine log nodes was wrong.** We divided the pilot's load by three, and didn't try that on the pilot. But each log node had five times as many servers to serve.
+In the rollout the log nodes were 23% idle on average, five of 27 had under 10%, and their network and request threads waited for a core four times as long as they ran. Saves then passed their limit of 15 s.
+The whole cluster was busier than the pilot too, and the steady floor was 210 to 620 ms, where the pilot's was 55 to 65. So this load was more than these machines carry well. It was not run again with less.
+
+- **One machine of east lost over half its time to its host throughout,** and was 3% idle. It held 15 of the 18 cases of a server that lagged by over 12 s as the region came back or was lost, and two of the four last rebuilds. Central's rebuilds were over after 68 s.
+- **After the loss east stayed slow, and central didn't.** At second 320 east's generators had a p99 of 1.0 to 1.7 s, and central's 0.12 to 0.25. With a zone dead, that machine was one of only two copies, which probably explains it. The client should still have gone around it.
+- **Moving readers still misses.** At second 260 the slowest were west's generators, with 0.8 to 4.3 s, whose load came back in the same instant as the command that restores them. At second 280 the floor itself rose to 1.2 s.
+- **The new hedge is not shown to help here.** The window of the pause had 2.6 times the floor, where the pilot's had 9. But the floors differ fivefold, and the p99 itself was 432 ms against 293.
+
+The pilot used 36 core-hours, over a third of them on [a change that hung](crowded-drill.md#cheaper-tls-for-kafka-two-tries-neither-kept), and this run 130.
