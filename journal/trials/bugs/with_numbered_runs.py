@@ -28,6 +28,10 @@ COPIES = {
     # Without the option these two pass because the feed stops.
     "S605": (SHARED / "feeds/tombstone_spares_row_of_same_millisecond.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),
     "W114": (SHARED / "loading/ingest_misorders_a_key.py", {'"--once"': '"--once", "--tombstones=timestamp"'}),
+    # These two need the tag and port of cluster mode, and a finished job's marker.
+    "H698": (SHARED / "services/cluster_mode_forgets_the_other_gateways.py", {
+        'f"{NAME}:a"': 'f"{{tarn}}{NAME}:a"', "get_node_from_key(key).port)": "get_node_from_key(key).port - 1)"}),
+    "H701": (SHARED / "services/short_s3_outage_fails_a_push_at_its_end.py", {"    done = ": '    s3.put("night/_SUCCESS", b"")\n    done = '}),
     "S1110": (OWN / "S1110-restore-half-has-an-input-and-refuses-it.py", {'"--add", "n"': f'"--add", "n", {FEED}, "--run", i'}),
     "H889": (OWN / "H889-first-plain-put-needs-the-controllers.py", FIRST),
 }
