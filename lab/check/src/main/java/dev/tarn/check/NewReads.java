@@ -13,7 +13,7 @@ import org.apache.avro.generic.GenericRecord;
 /** Records reads of kept versions, lists and consumers of changes, each as a read of some keys. */
 final class NewReads implements Recorder.Latest {
     private static final long SECOND = 1_000_000;
-    private static final long WAIT_MS = 500;
+    private static final int WAIT_MS = 500;
 
     private final Recorder recorder;
     private final Map<Data.Spec, Consumer> consumers = new ConcurrentHashMap<>();
@@ -170,7 +170,7 @@ final class NewReads implements Recorder.Latest {
             try {
                 answer = recorder.client.changes(
                         spec.name(),
-                        ChangeOptions.after(token).withWait(Duration.ofMillis(WAIT_MS * random.nextInt(2))));
+                        ChangeOptions.after(token).withWait(Duration.ofMillis((long) WAIT_MS * random.nextInt(2))));
             } catch (RuntimeException e) {
                 read.error = Recorder.describe(e);
                 recorder.finish(spec, read);
