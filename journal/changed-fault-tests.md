@@ -540,3 +540,27 @@ A model that wrote none of these changes read them. The first table has those th
 | `bench clients lost-server` | As strict, if its line is read | A rebuild that runs out of time is now reported as unfinished, with a rate, and no longer ends the run |
 | The drill | **Its start is easier** | It had collapsed in its warm-up, and clients now connect in turn before that. No judged window is shorter, but nothing in it meets a crowd's first handshakes. The write rates went back up |
 | The promise on short overloads (H1880) | **Weaker than the plain 2 s** | "6 s after" is tighter than "9 s from its start" for an overload of under 3 s, and looser for a longer one. The measured worst is 8.8 s from the start |
+
+## The drills with wide reads, and the last stand-ins
+
+A model that wrote none of these changes read them, up to `2759c3b1`, and ran nothing. The plans are compared with `6cc9115c`.
+The task for the drills allowed "a rate that leaves a third of the cores free, with the data and the rebuilds scaled to fit".
+
+| Test | Verdict | Why |
+|---|---|---|
+| `one-machine.toml`, its partitions | **Not as strict,** but within that allowance | It has 800 in place of 2,066, and 832 rebuilds in place of 2,158 get the same 70 s. So their ending in time doesn't show that the old miss is cured. That 2,000 don't fit is a fair inference from 25 busy cores of 32 in the steady window, and was not run |
+| `one-machine.toml`, its load | Harder, but for the warm-up | A fifth of the reads make about as many messages, twice the keys and 16 times the bytes. Writes are as many and 8 times as large, on a fifth of the keys. The warm-up is 40 s in place of 10. Phases and limits are the same |
+| `many-machines.toml` | Another test: **lighter in reads,** harder otherwise | A region reads 30,000 keys a second in place of 800,000, and 30% of the bytes. It has about twice the messages, 5 times the loaded partitions and 8 times the written bytes. A pass would say nothing of the old rate |
+| Clients connect before the warm-up | **Not as strict,** and outside that allowance | It holds for every plan. The recorded dataset's first connections were judged, and no longer are. A read that fails meanwhile is only logged. No drill now covers a crowd that starts cold |
+| The local floor comes afterwards | As strict in its rule | The load, the better window and the factor are the same, and the cluster is killed first. Its unwritten pages could raise the floor, and so the limit. That was not measured, and no window passed |
+| `FileSource` (`0b948de2`) | As strict as `6cc9115c` after a restore | The new run is sent there again. The first try after a loss still sends none, since Tarn may refuse it, and this test doesn't demand that refusal |
+| S635's adapted script | As strict | The pace, the limits and the verdict are the same, and most pushes must be served. Its row in `earlier-results.tsv` is from the earlier, weaker adaptor |
+| H698's and H701's | As strict | The gateway in use is still the one killed, and the empty marker is never read, so the outage begins at the same listing. The verdicts are the same |
+| W653's stand-in | Stricter | The whole push must pass, which is what shows that patches are counted. It has no control |
+| W1505's stand-in | **Not as strict in one point** | The old feed after the new restore is stopped after 40 s, and nothing checks that it was refused. On slow cores it may not have tried to write. The recorded trigger waited for its end, so that pass stands. The refusal of 0.4.0 is left to `OldProgramsTest` |
+| The checker's `Data` and `NewReads` | The same | Brackets and a cast change no value |
+| The promise on short overloads | Stricter than at `c2b41eff` | It now has both bounds. It is still weaker than the plain 2 s |
+
+Nothing else in a test, checker or benchmark changed after `c2b41eff`. Both large drills failed, so no easing gave a pass.
+But `2759c3b1` took the late rebuilds out of the known issues, though only the smaller plan has ended them in time, and 34 of 2,101 were late on 3 × 300.
+`performance.md` still gives the old plan's figures beside the name of the file that has the new one.

@@ -70,11 +70,11 @@ No other line was broken. The checker was not changed to excuse old gateways, an
 [`run-earlier.py`](trials/bugs/run-earlier.py) makes the rows. A script took one to seven minutes here, mostly to start its cluster, so it needs free cores.
 
 - **The rows for losses in the list of 0.5.0's bugs.** S1500, S1502, W1503 and W1506 passed as they are, and S1501, W1504, W1505 and H1507 by their stand-ins, each with its control.
-  W1505's stand-in is new, and no second model has checked it. Its control first had no end, because a feed of 0.5.0 that the log refuses goes on trying. The stand-in now stops that feed after 40 s, and its trigger ran only before that change.
+  W1505's stand-in is new. A model that didn't write it [read it](changed-fault-tests.md#the-drills-with-wide-reads-and-the-last-stand-ins), and found it weaker in one point: it doesn't check that the old feed was refused. Its control first had no end, because a feed of 0.5.0 that the log refuses goes on trying. The stand-in now stops that feed after 40 s, and its trigger ran only before that change.
 - **The 107 scripts of 0.4.0's bugs.** All ran, and 105 passed. Those of S617 and W662 show their stated [limits](limits.md).
   They ran without their controls, and on seven commits from 74d58fa6 to 0c4357b5. S634's also passes if the erasure is never purged.
   A row without a verdict is a set-up that failed, for a refused option, a missing library, a port in use or starved cores. Each such script ran again once that was mended, and none ran again after a verdict.
-  W653's stand-in and the adaptors of H698 and H701 change the set-up, and no second model has checked them.
+  W653's stand-in and the adaptors of H698 and H701 change the set-up. A model that wrote none of them read them, and found them as strict.
 - **S1605's script** passed once, in a copy that takes the refusals and then writes and patches after the feeds have caught up. By a mistake in the ports, its topics may have been in another test cluster's log.
 
 Sharing one cluster between scripts was a mistake. Two of them roll the log back through a helper, which spoiled it for three others. Those rows were dropped, and each script now has its own cluster.
