@@ -32,3 +32,49 @@ No Tarn held its first trial after the warm-up, but for the new one in run 1. In
 
 - With TLS, Tarn held 539, and at 573 it lost 85,061 requests. Valkey failed 407, 384 and 362, and the time ran out.
 - With its clients' defaults, Tarn held 1,132, 1,199 and 1,274, and the time ran out. Valkey's one trial was void. Its clients don't cache in either shape, so its rates above apply, and the ratio is at least 2.35 to 2.50.
+
+A second run with TLS, of `006a6793` on the next section's machine, found both limits. Tarn held 538 and failed 573, and Valkey held 305 and failed 321. **That is 1.77, and meets 1.6 in this one run.**
+
+## One server of a large region
+
+    taskset -c 0-15 ./tarn bench ladder --shape fan-out-1x15KB 7750:push 15500:push:bracket valkey:13000:push:bracket
+    taskset -c 16-31 ./tarn bench ladder --shape fan-out-2x15KB 13300:push 26600:push:bracket valkey:18900:push:bracket
+
+The two shapes ran side by side on `006a6793`. Later runs began at the rate that had last held, or at 80% of the first guess if none had, after a trial at half of that.
+[`docs/fan-out.csv`](../docs/fan-out.csv) has every trial. Release 0.5.0 did not run, since its shapes have no push.
+
+| Shape | Run | Tarn held; failed | Valkey held; failed | Ratio | Tarn's p99.9 in the first trial |
+|---|--:|---|---|--:|---|
+| `fan-out-1x15KB` | 1 | Only 7.7; 13.1 | No time | | 4.0 ms at 7.7 |
+| | 2 | 15.7; not found | No time | | 3.4 ms at 6.2 |
+| | 3 | 14.9; 15.6 | 13.9; not found | At most 1.07 | 5.4 ms at 7.9 |
+| `fan-out-2x15KB` | 1 | 22.3; 23.7 | No time | | 2.8 ms at 13.2 |
+| | 2 | 25.1; 26.4 | 18.9; not found | At most 1.33 | 2.9 ms at 11.1 |
+| | 3 | 23.7; 25.1 | 18.8; 19.9 | 1.26 | 10.2 ms at 12.6 |
+
+**Both targets are missed on both shapes:** 1.5 times Valkey, and a p99.9 under 2 ms at half the peak. That trial followed a gentle warm-up, so the compilers may have a share in its tail.
+Run 1, on the fresh machine, was again the worst. But it had no [floor of 6 ms](fresh-pages.md): its first trials had a p99 under 1 ms.
+
+Our plan was poor. The set-up took 85 to 100 s, which left five or six trials, and Tarn's search came first and used them up. Turns for the two stores would have given three ratios.
+
+`-polling` and `-mtu1500` ran once, side by side, and the host took up to 28% of the time. With polling Tarn held 16.6, and every other trial of either shape was void.
+Over the link a key cost Tarn 77 to 87 µs, and its core was full at 11.2. **Neither shape has a ratio.**
+
+## Other shapes
+
+    ./tarn bench ladder --one-region --shape 10x15KB 120k:bracket valkey:91k:bracket
+    ./tarn bench ladder --one-region --shape score-100x15KB 500k:bracket valkey:109k:bracket
+    ./tarn bench ladder --shape 100x1KB 850k:bracket
+
+These ran once on that machine and build, side by side on eight cores each.
+
+| Shape | Tarn held; failed | Valkey held; failed | Ratio | Before, with the [allocator's handicap](stalls.md#our-benchmark-had-handicapped-valkey) |
+|---|---|---|--:|--:|
+| `10x15KB` | 127; 135 | 91; 97 | 1.40 | 1.39 |
+| `score-100x15KB` | 397; 419, 449, 468 and 498 | 130; 138 | **3.06** | 4.86 |
+| `100x1KB` | 853; 901 | | | |
+
+**Scoring fell from both sides.** Valkey held 19% more than before, and Tarn a quarter less than the 531 of `ef77a0d2`. Tarn's trials failed with a p99 of 6 to 41 ms on a core that was 82 to 91% busy.
+The old build did not run here, so we can't say whether the release or the machine is the cause.
+
+The baseline's `bench peers --shape 100x1KB` had the last eight cores. Its Valkey held 570, and after 240 s its Tarn had begun no trial, for a reason that we did not see.

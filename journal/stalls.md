@@ -11,7 +11,7 @@ depending on the minute. So variants took turns inside one server. [`trials/stal
 ## Beside Valkey
 
 `bench peers --quick` ran three times on one virtual machine of 32 cores, with the two shapes side by side on 16 cores each. The build was 389e5d47, which has this entry's changes and lacks the cure of H1730.
-[`docs/fan-out.csv`](../docs/fan-out.csv) has up to the last 19 trials of each search, with decimals cut off, and a failed read as 60,000 ms. Rates are thousand keys a second.
+[`fan-out.csv`](trials/stalls/fan-out.csv) has up to the last 19 trials of each search, with decimals cut off, and a failed read as 60,000 ms. Rates are thousand keys a second.
 
 | Shape | Run | Tarn held; failed | Valkey held; failed | Ratio | p99.9 at half the peak: Tarn; Valkey |
 |---|--:|---|---|--:|---|
