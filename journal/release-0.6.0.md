@@ -78,3 +78,68 @@ These ran once on that machine and build, side by side on eight cores each.
 The old build did not run here, so we can't say whether the release or the machine is the cause.
 
 The baseline's `bench peers --shape 100x1KB` had the last eight cores. Its Valkey held 570, and after 240 s its Tarn had begun no trial, for a reason that we did not see.
+
+## Wide reads
+
+This section and the next two shared a machine. The release is `0c4357b5`. So that one instrument measured both, 0.5.0 got the present `bench clients` by [a patch](trials/clients-bench-on-0.5.0.patch), which touches only `lab/`.
+
+    ./tarn bench clients wide --servers 501 --seconds 12
+
+| Three runs in turn | C, µs a key | Java in calm | Ratio | Java with stalls | Messages a read | Calm p99, ms | Stalled p99, ms |
+|---|---|---|---|---|--:|---|---|
+| 0.5.0 | 20.4, 25.8, 24.7 | 32.2, 37.7, 29.7 | 1.57, 1.46, 1.20 | 36.2, 34.8, 33.4 | 78 | 5.0, 5.2, 4.5 | 10.05, 9.60, 9.86 |
+| The release | 24.1, 23.6, 20.3 | 26.9, 28.7, 30.2 | 1.12, 1.21, 1.49 | 28.9, 30.6, 28.6 | 62 | 3.7, 4.1, 4.4 | 4.29, 4.80, 4.03 |
+
+**The stalled p99 fell by over half, and still misses 4 ms in every run.** CPU fell by about 15%. The ratio to C missed 1.25 once, and says little, since C's own figure varies by a quarter.
+Both read a scattered placement, which 0.5.0's controller would not have made. No read failed, and the host took nothing.
+
+## Faults
+
+    deploy/archive-classes.sh
+    export TARN_JAVA_OPTS=-Djava.io.tmpdir=/dev/shm/runs
+    taskset -c 0-15 ./tarn bench clients faults --regions 1 --peak 28000
+    taskset -c 16-31 ./tarn bench clients restarts blackout --regions 1 --peak 28000
+
+The two commands ran side by side, and the builds in turn. **The release has only two runs, since our time ended before its third.** The host took at most 0.3%.
+A cell has the worst window's p99 in ms, and then the failed reads, if any. A dash means that over 1% failed.
+
+| | 0.5.0, run 1 | 2 | 3 | The release, run 1 | 2 |
+|---|---|---|---|---|---|
+| Calm, in each command | 1.3, 1.4 | 1.5, 1.6 | 1.3, 1.2 | 1.5, 1.6 | 1.3, 1.3 |
+| More readers come and go | 15.1 | –; 6,468 | 9.6 | –; 6,198 | 51.5 |
+| Those readers themselves | 14.9 | –; 3,411 | 9.7 | –; 3,221 | 52.2 |
+| Paused | 15.0 | 16.8 | 13.0 | **–; 2,376** | 2.4 |
+| Stalls of 8 ms, and of 40 | 5.7, 3.2 | 7.4, 7.4 | 9.3, 9.7 | 3.3, 2.9 | 2.3, 3.2 |
+| Killed | 25.3; 136 | 5.1 | 14.5 | 4.3 | 5.8 |
+| Rebuilt | 3.3 | 20.0 | 7.9 | 14.9 | 10.5 |
+| A rolling restart | 13.4 | –; 13,728 | 26.2; 501 | **62.0** | **73.2**; 554 |
+| The quiet reader's worst in all those | 20.7; 3 | 46.3 | 22.3 | 4.3 | 4.1 |
+| All servers restart: the last failure, s | 11.1 | 17.9 | 11.3 | 3.9 | 4.5 |
+
+The release is better at stalls, kills, the restart of all servers, and shielding a quiet dataset. **It is not better where the servers run at 82%,** and there it has figures that are worse than 0.5.0's:
+
+- A pause failed 2,376 reads in 1.3 s, which were refused as an overload. No pause failed a read of 0.5.0's.
+- The p99 of a rolling restart, and beside more readers, was 52 to 73 ms. It was 10 to 26 in 0.5.0's runs, but for the one that failed thousands of reads in both.
+
+We did not trace either. The peak was fixed and not searched for, so the load may be a larger share of this machine's. The benchmark marked all episodes with more readers as doubtful, since
+the generator was 62 to 72% busy, and 0.5.0's second rolling restart too.
+
+Earlier runs of `e92f039a`, or of builds just before it, each had a whole quiet machine:
+
+- A kill failed 40, 0 and 6,400 reads. [The client changed](kills.md) after that.
+- After all servers restarted, reads failed for 4.9, 4.9, 4.6 and 10.7 s. After all nodes did, they failed for 7.8, 10.3 and 8.8 s.
+- A second overload run had a quiet p99 of 5.7 and 5.4 ms, and answered 50% and 82% of the peak in its first half second.
+
+## The baseline
+
+The baseline, `5a9448e9`, has no shape with a push, no wide reads and no faults. It and the release ran the same workload file once, in turn: a million keys a second of 256 bytes, beside 1,000 updates.
+
+    ./tarn bench lab/bench/workloads/100x256B.toml    # the baseline has it in bench/workloads
+
+| Each 10 s window | p99, ms | Server, ns a key | Client, ns a key | Saved to readable, p99 in ms |
+|---|---|---|---|---|
+| The baseline | 635, 336, 4.5 | 4,681, 5,462, 4,888 | 4,245, 4,670, 2,525 | 87, 66, 57 |
+| The release | 3.5, 3.4, 3.1 | 2,156, 2,074, 1,954 | 2,450, 2,144, 2,262 | 274, 251, 270 |
+
+The host withheld 221 CPU-seconds from the baseline's run, and 7 from the release's. So compare only the last windows, where the baseline agrees with [its earlier runs](read-path.md#against-the-baseline).
+**A key costs the server 40% of what it did, and a write takes over four times as long to become readable.**
