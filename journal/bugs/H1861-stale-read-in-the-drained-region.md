@@ -1,0 +1,13 @@
+# H1861: a client in a drained region got an answer that lagged by 16 s (open)
+
+**Found by** [the last check](../last-check-0.6.0.md), which a model made. A run of release 0.5.0 had shown the same, and it was then counted under H1420.
+
+    lab/check/run regions --seed 55104 --minutes 1.9 --rest 5 --faults drain --no-wipe     # on seven cores, which it fills
+
+**How it showed.** West was drained, and its servers were wiped and rebuilt. One batch-get of a client in west lacked writes that had been saved 10 to 12 s before, in five keys. It reported its lag truly.
+It was the only such read among 129,552. The manual doesn't count a drained region as healthy, but the client could have read from one that is.
+
+**Cause, not proved.** The five keys were all in partition 4. A server of west had warned 5 s earlier that this partition lagged by over 10 s, and no server of another region warned of it. So the answer probably came from west.
+`KnownReplica.rank` puts a replica abroad that has just lagged by 5 s below those of a drained home, however far those lag.
+
+**Test.** It has none. The command above shows it by chance, and has done so in one run each of two releases.
