@@ -10,4 +10,4 @@ It was the only such read among 129,552. The manual doesn't count a drained regi
 **Cause, not proved.** The five keys were all in partition 4. A server of west had warned 5 s earlier that this partition lagged by over 10 s, and no server of another region warned of it. So the answer probably came from west.
 `KnownReplica.rank` puts a replica abroad that has just lagged by 5 s below those of a drained home, however far those lag.
 
-**Test.** It has none. The command above shows it by chance, and has done so in one run each of two releases.
+**Test.** It has none of its own. That of H1420, `HeavyBugsIT.readsStayFreshWhileADrainedRegionIsRebuilt`, runs the same seed and fails for any broken Fresh. The command above shows it by chance, and has done so in one run each of two releases.
