@@ -130,6 +130,22 @@ Earlier runs of `e92f039a`, or of builds just before it, each had a whole quiet 
 - After all servers restarted, reads failed for 4.9, 4.9, 4.6 and 10.7 s. After all nodes did, they failed for 7.8, 10.3 and 8.8 s.
 - A second overload run had a quiet p99 of 5.7 and 5.4 ms, and answered 50% and 82% of the peak in its first half second.
 
+### Before and after the client's last changes
+
+The same commands ran again without `blackout`, three times in turn, on `e92f039a` and on the release (`fe1714c2`). Between them lie the changes for [kills](kills.md), rebuilds and piles. A cell has the failed reads of each run.
+
+| | `e92f039a` | The release | The release's worst p99, ms |
+|---|--:|--:|--:|
+| More readers come and go | 0; 6,639; 3,442 | 104; 0; 2,044 | 65; 54; – |
+| **Paused** | 0; 0; 0 | **1,247; 0; 1,040** | 77; 24; 68 |
+| Stalls of 40 ms | 1; 0; 0 | 0; 0; 0 | 5.4; 22; 14 |
+| Killed | 0; 0; 0 | 0; 0; 156 | 8.4; 28; 59 |
+| Rebuilt | 0; 832; 0 | 0; 0; 837 | 31; 32; 73 |
+| A rolling restart | 5,435; 11,254; 3,978 | 849; 743; 2,129 | 71; 67; 79 |
+
+So those changes made a rolling restart fail a sixth as many reads, and **they are probably what makes a pause fail reads.** The suspect is the later hedge, which was not tried alone. They did not end the failures at a kill.
+All these figures are worse than those of the two runs above, so the fixed load may have been a larger share of this machine's peak.
+
 ## The baseline
 
 The baseline, `5a9448e9`, has no shape with a push, no wide reads and no faults. It and the release ran the same workload file once, in turn: a million keys a second of 256 bytes, beside 1,000 updates.

@@ -72,7 +72,7 @@ record LogRemains(
         if (idsIn(node.files().dir()).anyMatch(goal.datasets()::contains)) {
             return Optional.of("it has yet to remove a deleted dataset's files");
         }
-        if (folders.stream().anyMatch(folder -> goal.pushes().contains(folder.topic.pushId()))) {
+        if (folders.stream().anyMatch(folder -> goal.pushes().contains(folder.topic.pushId()) && hasBytes(folder))) {
             return Optional.of("it has yet to delete a push");
         }
         return folders.stream()
@@ -95,6 +95,12 @@ record LogRemains(
         Path dir = node.files().dir().resolve(name);
         TopicPartition copy = UnifiedLog.parseTopicPartitionName(dir.toFile());
         return node.layout().parse(copy.topic()).map(topic -> new Folder(dir, copy, topic));
+    }
+
+    /** A push that was refused as it began leaves an empty topic, which the controllers delete only after minutes. */
+    private static boolean hasBytes(Folder folder) {
+        return named(folder.dir, name -> name.contains(LogFileUtils.LOG_FILE_SUFFIX)).stream()
+                .anyMatch(name -> folder.dir.resolve(name).toFile().length() > 0);
     }
 
     private boolean hasRecordsBelow(Folder folder, long trim) {

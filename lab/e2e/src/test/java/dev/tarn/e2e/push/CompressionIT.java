@@ -14,6 +14,7 @@ import dev.tarn.client.RecordDataset;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
@@ -170,6 +171,10 @@ class CompressionIT {
         long offset = read("spans", 0, 102, StreamRecord::hasPut).get(101).offset();
         Cut end = Cut.take(client, "spans", Duration.ZERO).join();
         Cut between = new Cut(end.datasetId(), end.time(), List.of(offset), 0);
+        // A checkpoint that loses the race with the push leaves such a topic (H1881).
+        try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster.config())) {
+            admin.create(Topic.batch(end.datasetId(), 1881), 1).join();
+        }
 
         Path file = Files.write(
                 dir.resolve("first.jsonl"),
