@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tarn</groupId>
   <artifactId>tarn</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Tarn</name>
   <description>A serving store for machine-generated data</description>

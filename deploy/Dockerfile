@@ -1,4 +1,4 @@
-# From the unpacked archive: docker build -f deploy/Dockerfile -t tarn:0.6.0 .
+# From the unpacked archive: docker build -f deploy/Dockerfile -t tarn:0.7.0 .
 FROM eclipse-temurin:25-jre
 COPY tarn LICENSE /opt/tarn/
 COPY lib /opt/tarn/lib

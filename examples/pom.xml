@@ -10,7 +10,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
-    <tarn.version>0.6.0</tarn.version>
+    <tarn.version>0.7.0</tarn.version>
     <tarn.repository>${project.baseUri}../dist/maven</tarn.repository>
   </properties>
 

@@ -64,3 +64,9 @@ The log refuses a stream's records from a producer whose client id names no rele
 Release 0.6.0 refuses it whole, by the same hello. `OldReaders`, the altered state and the refusals of single calls are gone. A saved state that 0.5.0 had altered is still recognised, since it is stored data.
 A check-in now gets past the hello too. A node takes a failed check-in for an absent controller and starts, so the refusal must come as an answer.
 The log refuses a write without a stamp, which covers every release before 0.5.0. See [the gate](format-gate.md) for programs of 0.5.0.
+
+## Refusing 0.5.0
+
+Release 0.7.0 refuses it whole, by the same hello, and the log refuses its writes by the format in Kafka's client id. Gone are the refusals of single loads, the walk over a record's tags for a feed's mark, `Call.known_format`, the gateway's `no_rewind`, and the client's saving of a write without counts on servers that have no watches.
+Format 5 stays the one that nothing holds back. A cluster of 0.6.0 may have stayed there for its certificates, so it votes for 5 or 7, and a cluster in 6 simply waits for 7.
+CI still builds 0.5.0, since only that release can make certificates that state no role and are valid today (`SecureUpgradeIT`).

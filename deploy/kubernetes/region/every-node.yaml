@@ -21,7 +21,7 @@ spec:
         # A set's pods can't each name a Secret, and a mount of one file would miss its renewal. So this sidecar, which
         # listens on no port, keeps copying the pod's own key to where the node reads it.
         - name: key
-          image: tarn:0.6.0
+          image: tarn:0.7.0
           restartPolicy: Always
           command:
             - bash
@@ -44,7 +44,7 @@ spec:
             - {name: key, mountPath: /etc/tarn-key}
       containers:
         - name: tarn
-          image: tarn:0.6.0
+          image: tarn:0.7.0
           args: [$(ROLE), $(NODE)]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

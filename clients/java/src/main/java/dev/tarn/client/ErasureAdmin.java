@@ -17,7 +17,6 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.SameKeys;
-import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.records.DatasetCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,8 +107,7 @@ public final class ErasureAdmin {
 
     /** No erasure that was saved before this call has a higher number. The dataset of that id may have been deleted. */
     public CompletableFuture<Long> ledgerEnd(long datasetId) {
-        return call(Call.newBuilder().setFindLedgerEnd(datasetId).setKnownFormat(ControlFold.FORMAT))
-                .thenApply(ErasureReport::getNumber);
+        return call(Call.newBuilder().setFindLedgerEnd(datasetId)).thenApply(ErasureReport::getNumber);
     }
 
     /** Erases all that the dataset of that id has erased, and completes with the number of keys and prefixes that were new. */

@@ -195,7 +195,7 @@ class TransportTest {
 
     /** W666, W667 and S636. A hello of release 0.3.0 has the id 0. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 4})
+    @ValueSource(ints = {0, 4, 5})
     void refusesAProgramWhoseHelloNamesNoFormatOrAnOldOne(int format) throws IOException {
         ByteBuf out = Unpooled.buffer();
         Frames.writeHello(out, CLUSTER.id());
@@ -214,7 +214,7 @@ class TransportTest {
             assertThat(Reply.parseFrom(socket.getInputStream().readNBytes(length))
                             .getFailure()
                             .getMessage())
-                    .contains("release 0.4.0 or earlier");
+                    .contains("release 0.5.0 or earlier");
         }
     }
 

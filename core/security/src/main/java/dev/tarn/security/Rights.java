@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * The datasets on which a user has each right: names, or starts of names followed by a star.
  *
- * @param erase stored only if it is used, since release 0.5.0 can't read a file that has it
+ * @param erase missing from a file that doesn't use it
  */
 public record Rights(
         List<String> read,

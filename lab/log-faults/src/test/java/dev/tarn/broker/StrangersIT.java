@@ -78,10 +78,10 @@ class StrangersIT {
     void aWriteWithoutAStampIsRefused() throws Exception {
         Topic topic = create(4);
         byte[] write = StreamRecord.newBuilder().setDelete(true).build().toByteArray();
-        for (String id : List.of("producer-1", "tarn-4-1", "tarn-6-1")) {
+        for (String id : List.of("producer-1", "tarn-4-1", "tarn-5-1", "tarn-6-1", "tarn-7-1")) {
             try (Producer<byte[], byte[]> old = producer(Map.of("client.id", id))) {
                 assertThatThrownBy(old.send(record(topic, write))::get, id)
-                        .hasMessageContaining("release 0.4.0 or earlier");
+                        .hasMessageContaining("release 0.5.0 or earlier");
             }
         }
         assertThat(log.append(topic, 0, write).get()).isZero();

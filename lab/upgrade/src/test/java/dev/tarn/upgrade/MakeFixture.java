@@ -250,7 +250,7 @@ final class MakeFixture {
                 tarn("cut", "left").get("cut").asText());
         tarn("write", "right", datasets.file("m1.jsonl", Stream.of("{'id':0,'n':10}")), "--label=m1");
         tarn("write", "right", datasets.file("m2.jsonl", Stream.of("{'id':1,'n':20}")), "--label=m2");
-        tarn("erase", "right", "2");
+        erase("right", "2");
     }
 
     /** A feed adds before and after the growth. The backup is from before the growth, and has the key that is then erased. */
@@ -261,7 +261,7 @@ final class MakeFixture {
         tarn("export", "grown", "grown.backup");
         tarn("dataset", "grow", "grown", "--partitions=4");
         tarn("write", "grown", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=2");
-        tarn("erase", "grown", "3");
+        erase("grown", "3");
     }
 
     /** Its pushes and its patch take their time from the dataset's rewind, so the write counts over them. */
@@ -319,9 +319,9 @@ final class MakeFixture {
     private void fillHeir() throws Exception {
         create("heir", "--partitions=2");
         tarn("push", "heir", datasets.fourKeys(1));
-        tarn("erase", "heir", "2");
+        erase("heir", "2");
         tarn("export", "heir", "heir.backup");
-        tarn("erase", "heir", "3");
+        erase("heir", "3");
         tarn("dataset", "delete", "heir", "--confirm");
         tarn("dataset", "restore", "heir.backup");
         tarn("push", "heir", "heir.backup");
@@ -332,6 +332,14 @@ final class MakeFixture {
         // The next one may have its cut before the writes.
         datasets.awaitCheckpoint(release, dataset);
         datasets.awaitCheckpoint(release, dataset);
+    }
+
+    private void erase(String dataset, String key) {
+        if (format >= 6) {
+            tarn("erase", dataset, key, "--only");
+        } else {
+            tarn("erase", dataset, key);
+        }
     }
 
     private void create(String dataset, String... options) {

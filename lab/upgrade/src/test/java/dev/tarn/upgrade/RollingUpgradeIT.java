@@ -33,8 +33,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class RollingUpgradeIT {
     static final String RELEASE = "TARN_PREVIOUS_RELEASE";
 
-    private static final int FORMAT = 5;
-    private static final String REFUSAL = "release 0.5.0, which can no longer begin";
+    private static final int FORMAT = 6;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Release old = new Release(Path.of(System.getenv(RELEASE)));
@@ -58,13 +57,6 @@ class RollingUpgradeIT {
             process.destroyForcibly().waitFor();
         }
 
-        /** An old feed takes the log's refusal for an outage, so it may go on waiting. */
-        void awaitRefusal() throws InterruptedException {
-            await().atMost(PATIENCE)
-                    .untilAsserted(() -> assertThat(log).content().contains(REFUSAL));
-            process.destroyForcibly().waitFor();
-        }
-
         void assertRuns() throws IOException {
             assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
         }
@@ -83,7 +75,6 @@ class RollingUpgradeIT {
         cluster.close();
     }
 
-    /** As the manual says, the feeds go first. */
     @Test
     void itFailsNoReadAndLosesNoWriteAndTheLastReleasesClientsRunOn() throws Exception {
         upgradeUnderTraffic(
@@ -124,12 +115,7 @@ class RollingUpgradeIT {
                 awaitBatchesOf(spark);
                 upgrade.accept(spark);
                 cluster.awaitNewestFormat();
-                if (ofFeeds.equals(old)) {
-                    ingest.awaitRefusal();
-                    spark.awaitRefusal();
-                } else {
-                    awaitBatchesOf(spark);
-                }
+                awaitBatchesOf(spark);
             } finally {
                 sessions.forEach(session -> session.running = false);
             }
@@ -140,17 +126,14 @@ class RollingUpgradeIT {
         }
         assertThat(client.finish()).isGreaterThan(10);
         expected.ingested += events.finish();
-        if (!ofFeeds.equals(old)) {
-            datasets.assertCounted("ingested", expected.ingested);
-            ingest.kill();
-            spark.kill();
-        }
+        datasets.assertCounted("ingested", expected.ingested);
+        ingest.kill();
+        spark.kill();
 
         // This build takes up from the notes that they leave.
         expected.ingested += Long.parseLong(cluster.run(old.java(SendEvents.class, cluster.broker()))
                 .stdout()
                 .strip());
-        start("old-ingest", datasets.ingest(old, "--once")).awaitRefusal();
         cluster.run(datasets.ingest(Release.THIS, "--once"));
         cluster.run(Release.THIS.spark(SparkJob.class, "once"));
         expected.sparked = datasets.sparkEvents();
@@ -161,14 +144,11 @@ class RollingUpgradeIT {
         sessions.getFirst().checkAll();
         assertThat(cluster.tarn(old, "get", "rows", "777").at("/values/0/text").asText())
                 .isEqualTo("first");
-        String[] push = {"push", "rows", datasets.night("third"), "--as-of", cluster.cut("rows")};
-        assertThat(cluster.refusal(old.tarn(push))).contains(REFUSAL);
-        assertThat(cluster.refusal(old.tarn("write", "counted", datasets.fourKeys(5), "--add=n")))
-                .contains(REFUSAL);
-        assertThat(cluster.refusal(old.tarn("restore", "counted", "counted.backup", "--confirm")))
-                .contains(REFUSAL);
+        cluster.tarn(old, "restore", "counted", "counted.backup", "--confirm");
+        datasets.assertRows("counted", "{'n':1011}", "{'n':11}");
+        cluster.tarn(old, "write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
         datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
-        cluster.tarn(push);
+        cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of", cluster.cut("rows"));
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
     }

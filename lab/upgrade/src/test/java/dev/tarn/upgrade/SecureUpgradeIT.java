@@ -14,6 +14,7 @@ import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -25,25 +26,53 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The last release founds and fills a cluster with its certificates on. The stored clusters were filled with them off. */
+/** An earlier release founds and fills a cluster with its certificates on. The stored clusters were filled with them off. */
 @Tag("long")
 @EnabledIfEnvironmentVariable(
         named = RollingUpgradeIT.RELEASE,
         matches = ".+",
         disabledReason = "It needs that release")
+@EnabledIfEnvironmentVariable(named = SecureUpgradeIT.REFUSED, matches = ".+", disabledReason = "It needs that release")
 class SecureUpgradeIT {
+    /** Release 0.5.0, whose certificates state no role. */
+    static final String REFUSED = "TARN_REFUSED_RELEASE";
+
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     @TempDir
     Path dir;
 
     @Test
-    void aSecureClusterThatWasKilledOpensWhole() throws IOException {
+    void aSecureClusterOfTheLastReleaseOpensWholeAndServesItsCommand() throws IOException {
+        opensWhole(RollingUpgradeIT.RELEASE, cluster -> {
+            await().atMost(PATIENCE)
+                    .until(() -> cluster.tarn("status").get("format").asInt() == ControlFold.FORMAT);
+            old(
+                    RollingUpgradeIT.RELEASE,
+                    cluster,
+                    "write",
+                    "rows",
+                    dir.resolve("one.jsonl").toString());
+        });
+    }
+
+    @Test
+    void aSecureClusterOfTheReleaseBeforeOpensWholeAndRefusesItsCommand() throws IOException {
+        opensWhole(REFUSED, cluster -> {
+            CommandResult read = run(REFUSED, cluster, "get", "rows", "7");
+            assertThat(read.exitCode()).isNotZero();
+            assertThat(read.stderr()).contains("release 0.5.0 or earlier");
+            renewalEndsTheRightsOfOldKeys(cluster);
+        });
+    }
+
+    private void opensWhole(String release, ThrowingConsumer<TestCluster> upgraded) throws IOException {
         Path pushed = Files.write(
                 dir.resolve("pushed.jsonl"),
                 IntStream.range(0, Datasets.PUSHED_KEYS)
@@ -51,12 +80,18 @@ class SecureUpgradeIT {
                         .toList());
         Path streamed = Files.writeString(dir.resolve("one.jsonl"), "{\"id\": 7, \"n\": 7, \"text\": \"streamed\"}");
         try (TestCluster plain = TestCluster.create(1)) {
-            old(plain, "security", "init");
+            old(release, plain, "security", "init");
             try (TestCluster cluster = plain.reopen()) {
-                old(cluster, "local", "up", "--dir", cluster.file().getParent().toString());
-                old(cluster, "dataset", "create", "rows", "--key=id", "--partitions=2");
-                old(cluster, "push", "rows", pushed.toString());
-                old(cluster, "write", "rows", streamed.toString());
+                old(
+                        release,
+                        cluster,
+                        "local",
+                        "up",
+                        "--dir",
+                        cluster.file().getParent().toString());
+                old(release, cluster, "dataset", "create", "rows", "--key=id", "--partitions=2");
+                old(release, cluster, "push", "rows", pushed.toString());
+                old(release, cluster, "write", "rows", streamed.toString());
                 cluster.local().kill(cluster.local().nodes());
 
                 cluster.local().up();
@@ -64,7 +99,7 @@ class SecureUpgradeIT {
                         .hasToString("[{\"n\":7,\"text\":\"streamed\"},{\"n\":8,\"text\":\"pushed\"}]");
                 cluster.tarn("verify", "rows");
 
-                renewalEndsTheRightsOfOldKeys(cluster);
+                upgraded.accept(cluster);
                 cluster.tarn(
                         "write",
                         "rows",
@@ -105,7 +140,7 @@ class SecureUpgradeIT {
 
             cluster.tarn("security", "renew");
             await().atMost(PATIENCE).until(() -> nodes.stream().noneMatch(answers));
-            assertThat(cluster.tarn("status").get("format").asInt()).isEqualTo(6);
+            assertThat(cluster.tarn("status").get("format").asInt()).isEqualTo(ControlFold.FORMAT);
 
             // No controller can tell it the format now.
             List<LocalNode> controllers = cluster.local().nodes(node -> node.role() == Role.CONTROLLER);
@@ -122,14 +157,15 @@ class SecureUpgradeIT {
         }
     }
 
-    private static void old(TestCluster cluster, String... args) {
+    private static void old(String release, TestCluster cluster, String... args) {
+        CommandResult result = run(release, cluster, args);
+        assertThat(result.exitCode()).as("%s", result).isZero();
+    }
+
+    private static CommandResult run(String release, TestCluster cluster, String... args) {
         ProcessBuilder command = cluster.command(args);
         command.command()
-                .set(
-                        0,
-                        Path.of(System.getenv(RollingUpgradeIT.RELEASE), "build", "tarn")
-                                .toString());
-        CommandResult result = CommandRunner.run(command, "");
-        assertThat(result.exitCode()).as("%s", result).isZero();
+                .set(0, Path.of(System.getenv(release), "build", "tarn").toString());
+        return CommandRunner.run(command, "");
     }
 }

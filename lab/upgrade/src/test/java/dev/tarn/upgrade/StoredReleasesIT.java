@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.rules.ControlFold;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +42,11 @@ class StoredReleasesIT {
     }
 
     @Test
+    void format6OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(6);
+    }
+
+    @Test
     void format1KeepsItsCertificates() throws Exception {
         keepsItsCertificatesAndIds(1);
     }
@@ -63,6 +69,11 @@ class StoredReleasesIT {
     @Test
     void format5KeepsItsCertificatesAndIds() throws Exception {
         keepsItsCertificatesAndIds(5);
+    }
+
+    @Test
+    void format6KeepsItsCertificatesAndIds() throws Exception {
+        keepsItsCertificatesAndIds(6);
     }
 
     private static void opensWholeAndIsRebuiltAlike(int format) throws Exception {
@@ -103,7 +114,10 @@ class StoredReleasesIT {
                 restoreFedDatasets(datasets, expected);
             }
             if (format >= 5) {
-                goOnFromFormat5(datasets);
+                restoreTimesMarksAndErasures(datasets);
+            }
+            if (format == 5) {
+                pushOverAStoredRewind(datasets);
             }
         }
     }
@@ -164,8 +178,8 @@ class StoredReleasesIT {
         datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
     }
 
-    /** A backup's event times, marks and erasures still count, and a stored rewind no longer dates a push. */
-    private static void goOnFromFormat5(Datasets datasets) throws Exception {
+    /** A backup's event times, marks and erasures still count. */
+    private static void restoreTimesMarksAndErasures(Datasets datasets) throws Exception {
         StoredCluster cluster = datasets.cluster();
         datasets.write("timed", Datasets.lateEvents());
         datasets.assertRows("timed", "{'n':21}", "{'n':3}");
@@ -182,7 +196,11 @@ class StoredReleasesIT {
 
         cluster.tarn("restore", "heir", "heir.backup", "--confirm");
         datasets.assertRows("heir", "{'n':1}", "{'n':1}", "null", "null");
+    }
 
+    /** The rewind no longer dates a push. */
+    private static void pushOverAStoredRewind(Datasets datasets) throws Exception {
+        StoredCluster cluster = datasets.cluster();
         assertThat(cluster.refusal(Release.THIS.tarn("push", "rewound", datasets.fourKeys(4))))
                 .contains("--as-of");
         cluster.tarn("push", "rewound", datasets.fourKeys(4), "--as-of", cluster.cut("rewound"));
@@ -198,7 +216,13 @@ class StoredReleasesIT {
             cluster.upWithCertificates("rows");
             assertThat(cluster.tarn("get", "rows", "3", "777").get("values").toString())
                     .isEqualTo("[{\"n\":3,\"text\":\"set\"},{\"n\":777,\"text\":\"second\"}]");
-            renewCertificates(cluster);
+            if (format < 6) {
+                renewCertificates(cluster);
+            }
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(
+                                    cluster.tarn("status").get("format").asInt())
+                            .isEqualTo(ControlFold.FORMAT));
             if (format >= 2) {
                 // The id of "merged" is too old in the fixture that took longest to fill.
                 Repeat repeat = format >= 5
@@ -218,9 +242,6 @@ class StoredReleasesIT {
             assertThat(status.get("upgrade").toString()).contains("tarn security renew");
         });
         cluster.tarn("security", "renew");
-        await().atMost(Duration.ofMinutes(2))
-                .untilAsserted(() ->
-                        assertThat(cluster.tarn("status").get("format").asInt()).isEqualTo(6));
     }
 
     /** A stored addition with an id, and the sum that its field has. */

@@ -124,7 +124,7 @@ final class Refusals implements BrokerRules {
     public Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records) {
         TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
-                .or(() -> OldWriters.objection(node.state(), partition, records))
+                .or(() -> OldWriters.objection(partition, records))
                 .or(() -> Optional.of("Only a log node may tag a record")
                         .filter(_ -> KafkaLayout.isStream(partition.topic())
                                 && LostOffsets.any(records, SpanBatches::isTagged)))

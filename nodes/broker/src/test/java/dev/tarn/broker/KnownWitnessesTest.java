@@ -196,7 +196,7 @@ class KnownWitnessesTest implements NoteWaiter, Transport {
                         ofServers, Servers.named(ofServers, address).getRegion()))
                 .setServerReport(ServerReport.newBuilder()
                         .setControlOffset(1)
-                        .setPosition(LogPosition.newBuilder().setKnownFormat(5))
+                        .setPosition(LogPosition.newBuilder().setKnownFormat(6))
                         .setLogNote(kept.getOrDefault(address, BEFORE)))
                 .build());
     }

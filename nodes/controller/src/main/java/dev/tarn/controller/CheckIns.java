@@ -6,6 +6,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.FormatGate;
 import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
@@ -16,7 +17,7 @@ import java.util.Optional;
 final class CheckIns {
     private CheckIns() {}
 
-    /** @param isCurrent if not, the format may have risen since that state, and only the newest is named */
+    /** @param isCurrent if not, the format may have risen since that state, and only one that requires stated roles is named */
     static Reply answer(ClusterState state, boolean isCurrent, CheckIn node) {
         int format = States.format(state);
         return Reply.newBuilder()
@@ -24,7 +25,9 @@ final class CheckIns {
                         .setRefusal(refusal(state, node).orElse(""))
                         .setMembers(state.getMembers())
                         .setFormat(
-                                isCurrent || format == ControlFold.FORMAT ? format : States.format(ControlFold.EMPTY)))
+                                isCurrent || format >= FormatGate.LAST_RELEASES_FORMAT
+                                        ? format
+                                        : States.format(ControlFold.EMPTY)))
                 .build();
     }
 

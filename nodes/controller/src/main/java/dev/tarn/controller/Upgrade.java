@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cluster to the newest format, by way of the last release's if something holds it back. Each region's controller votes for a
+ * Takes a cluster to the newest format, by way of format 5 if something holds it back. Each region's controller votes for a
  * format, and names the members that its file gives. When all regions vote alike, a log in format 1 gets its identity and those
  * members, which is format 2. From there the cluster goes to the lowest format that was voted for.
  *
@@ -84,7 +84,7 @@ final class Upgrade {
         }
     }
 
-    /** Gateways and controllers of the last release check in only as they start, and hold nothing back. */
+    /** A gateway of the last release holds nothing back, and a controller does so by its vote. */
     void take(CheckIn node, long nowMs) {
         if (!done()) {
             unstatedRoles.note(node.getNode(), node.getUnstatedRole(), nowMs);
@@ -140,7 +140,7 @@ final class Upgrade {
                 .filter(node -> !old.contains(node))
                 .toList();
         return Stream.of(
-                        sentence("These nodes run release 0.5.0: %s. Restart them on this release", old),
+                        sentence("These nodes run release 0.6.0: %s. Restart them on this release", old),
                         sentence(
                                 "The certificates of these nodes state no role: %s. Run `tarn security renew`, and copy the new files"
                                         + " to the nodes",

@@ -9,12 +9,10 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
@@ -33,9 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Release 0.5.0 names format 5 in its calls, 0.4.0 format 4, 0.3.0 format 3, 0.2.0 names none, and 0.1.0 gives no position at all. */
+/** From 0.3.0 on a release names its format in its calls. Release 0.2.0 names none, and 0.1.0 gives no position at all. */
 class OldProgramsTest {
-    private static final String REFUSAL = "release 0.4.0 or earlier";
+    private static final int LAST = 6;
+    private static final int REFUSED = 5;
+    private static final String REFUSAL = "release 0.5.0 or earlier";
 
     private FakeCluster cluster;
 
@@ -63,33 +63,21 @@ class OldProgramsTest {
     void anOldClientGetsTheErrorThatStopsItsWrites(String node) {
         startWithADataset();
         assertThatThrownBy(
-                        () -> poll(node, SyncState.newBuilder().setNextOffset(1).setPosition(knowing(4))))
+                        () -> poll(node, SyncState.newBuilder().setNextOffset(1).setPosition(knowing(REFUSED))))
                 .satisfies(failure ->
                         assertThat(TarnException.from(failure).code()).isEqualTo(ErrorCode.CONFLICT))
                 .hasMessageContaining(REFUSAL);
     }
 
     @Test
-    void theLastReleaseBeginsNoLoadButFinishesItsPush() {
+    void theLastReleaseStillLoads() {
         startWithADataset();
-        BeginPush.Builder begin = BeginPush.newBuilder().setPushId(7_701);
-        PutFeed.Builder feed =
-                PutFeed.newBuilder().setAfter(Feed.newBuilder().setName("hours").setEpoch(1));
-
-        for (Command.Builder load : List.of(
-                command().setBeginPush(begin),
-                command().setPutFeed(feed),
-                command().setCarryIds(Nothing.getDefaultInstance()))) {
-            assertThatThrownBy(() -> cluster.run(load.setSeen(knowing(5))))
-                    .hasMessageContaining("release 0.5.0, which can no longer begin");
-        }
-        assertThat(cluster.dataset().getPushesList()).isEmpty();
-        assertThat(cluster.dataset().getFeedsList()).isEmpty();
-
-        cluster.run(command().setBeginPush(begin).setSeen(knowing(6)));
-        cluster.run(command().setTouchPush(7_701).setSeen(knowing(5)));
-        cluster.run(command().setTakeIds(Nothing.getDefaultInstance()).setSeen(knowing(5)));
-        assertThat(cluster.dataset().getTakesIds()).isTrue();
+        Feed.Builder feed = Feed.newBuilder().setName("hours").setEpoch(1);
+        cluster.run(command().setPutFeed(PutFeed.newBuilder().setAfter(feed)).setSeen(knowing(LAST)));
+        cluster.run(
+                command().setBeginPush(BeginPush.newBuilder().setPushId(7_701)).setSeen(knowing(LAST)));
+        assertThat(cluster.dataset().getPushesList()).hasSize(1);
+        assertThat(cluster.dataset().getFeedsList()).hasSize(1);
     }
 
     @Test
@@ -98,7 +86,7 @@ class OldProgramsTest {
         CheckIn gateway = CheckIn.newBuilder()
                 .setNode("east-g0")
                 .setMembers(cluster.state().getMembers())
-                .setKnownFormat(4)
+                .setKnownFormat(REFUSED)
                 .build();
         assertThat(CheckIns.answer(cluster.state(), true, gateway)
                         .getCheckInResult()
@@ -107,7 +95,7 @@ class OldProgramsTest {
         assertThat(CheckIns.answer(
                                 cluster.state(),
                                 true,
-                                gateway.toBuilder().setKnownFormat(5).build())
+                                gateway.toBuilder().setKnownFormat(LAST).build())
                         .getCheckInResult()
                         .getRefusal())
                 .isEmpty();
@@ -117,11 +105,11 @@ class OldProgramsTest {
     void itsCommandsWriteNothing() {
         startWithADataset();
         Quota quota = Quota.newBuilder().setKeysPerSecond(5).build();
-        assertThatThrownBy(() -> cluster.run(command().setSetQuota(quota).setSeen(knowing(4))))
+        assertThatThrownBy(() -> cluster.run(command().setSetQuota(quota).setSeen(knowing(REFUSED))))
                 .hasMessageContaining(REFUSAL);
         cluster.loop.runFor(1_000);
         assertThat(cluster.dataset().getQuota()).isNotEqualTo(quota);
-        cluster.run(command().setSetQuota(quota).setSeen(knowing(5)));
+        cluster.run(command().setSetQuota(quota).setSeen(knowing(LAST)));
         assertThat(cluster.dataset().getQuota()).isEqualTo(quota);
     }
 
@@ -147,8 +135,8 @@ class OldProgramsTest {
     @Test
     void noStateIsTakenFromAnOldNode() {
         startWithADataset();
-        StateUpdate old = poll("east-c0", SyncState.newBuilder().setPosition(knowing(5))).toBuilder()
-                .setPosition(knowing(4))
+        StateUpdate old = poll("east-c0", SyncState.newBuilder().setPosition(knowing(LAST))).toBuilder()
+                .setPosition(knowing(REFUSED))
                 .build();
         Transport oldNode = Reflection.newProxy(
                 Transport.class,
@@ -158,6 +146,6 @@ class OldProgramsTest {
         client.start();
         cluster.loop.runFor(2_000);
         assertThat(client.state().getNextOffset()).isZero();
-        assertThat(client.lastFailure().orElseThrow()).hasMessageContaining("Upgrade the cluster to 0.5.0 first");
+        assertThat(client.lastFailure().orElseThrow()).hasMessageContaining("Upgrade the cluster to 0.6.0 first");
     }
 }

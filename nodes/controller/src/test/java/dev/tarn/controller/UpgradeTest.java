@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a cluster goes on to the newest format, and what it does until then. */
 class UpgradeTest {
-    private static final int LAST = 5;
+    private static final int LAST = 6;
+    private static final int OPEN = 5;
 
     private FakeCluster cluster;
 
@@ -51,7 +52,11 @@ class UpgradeTest {
     }
 
     private void holdInTheLastFormat() {
-        startIn(LAST);
+        holdIn(LAST);
+    }
+
+    private void holdIn(int format) {
+        startIn(format);
         cluster.loop.runFor(60_000);
     }
 
@@ -77,7 +82,7 @@ class UpgradeTest {
         assertThatThrownBy(() -> cluster.run(create()))
                 .hasMessageContaining("the cluster is still in format " + format);
 
-        cluster.loop.runUntil(15_000, () -> format() == LAST);
+        cluster.loop.runUntil(15_000, () -> format() == OPEN);
         cluster.loop.runFor(1_000);
         cluster.run(create());
     }
@@ -85,7 +90,7 @@ class UpgradeTest {
     @Test
     void anOlderServerIsDownAndHoldsNothingBack() {
         startIn(2);
-        cluster.oldServers.put("west-s3", 4);
+        cluster.oldServers.put("west-s3", 5);
         cluster.loop.runFor(60_000);
         assertThat(format()).isEqualTo(ControlFold.FORMAT);
         assertThat(Servers.named(cluster.state(), "west-s3").getUp()).isFalse();
@@ -95,7 +100,7 @@ class UpgradeTest {
     void aServerOfTheLastReleaseKeepsTheClusterInItsFormat() throws IOException {
         holdInTheLastFormat();
         assertThat(format()).isEqualTo(LAST);
-        assertThat(UpgradeWaits.of(cluster.state())).singleElement().asString().contains("release 0.5.0: west-s3");
+        assertThat(UpgradeWaits.of(cluster.state())).singleElement().asString().contains("release 0.6.0: west-s3");
         assertThat(Servers.named(cluster.state(), "west-s3").getUp()).isTrue();
         assertThat(refusalOfAServerOfTheLastRelease()).doesNotContain("Upgrade");
         LogPosition old = ofTheLastRelease();
@@ -151,11 +156,11 @@ class UpgradeTest {
     /** O9. */
     @Test
     void aCertificateThatStatesNoRoleHoldsItBackUntilItIsRenewed() {
-        holdInTheLastFormat();
+        holdIn(OPEN);
         checkInFor(3_000, true);
         cluster.oldServers.clear();
         checkInFor(60_000, true);
-        assertThat(format()).isEqualTo(LAST);
+        assertThat(format()).isEqualTo(OPEN);
         assertThat(UpgradeWaits.of(cluster.state()))
                 .singleElement()
                 .asString()
@@ -202,15 +207,15 @@ class UpgradeTest {
     }
 
     @Test
-    void aRestoreOfTheLastReleaseHoldsItBackUntilItEnds() {
-        holdInTheLastFormat();
+    void aRestoreFromBeforeFormat6HoldsItBackUntilItEnds() {
+        holdIn(OPEN);
         cluster.run(create());
         cluster.run(command()
                 .setBeginPush(BeginPush.newBuilder().setPushId(7_701).setOfRestore(true))
                 .setSeen(ofTheLastRelease()));
         cluster.oldServers.clear();
         cluster.loop.runFor(10_000);
-        assertThat(format()).isEqualTo(LAST);
+        assertThat(format()).isEqualTo(OPEN);
         assertThat(UpgradeWaits.of(cluster.state()))
                 .singleElement()
                 .asString()

@@ -99,7 +99,7 @@ class FeedTest {
     void aClientOfTheFirstReleaseGetsNoAnswer() {
         rig.put(KEY, "saved");
         c.askedByFirstRelease = true;
-        assertThatThrownBy(() -> c.bytes(0, KEY)).hasStackTraceContaining("release 0.4.0 or earlier");
+        assertThatThrownBy(() -> c.bytes(0, KEY)).hasStackTraceContaining("release 0.5.0 or earlier");
     }
 
     @ParameterizedTest

@@ -49,7 +49,6 @@ final class PartitionWatch {
     private int pending;
     private int pendingAtHome;
     private boolean watched;
-    private boolean metLastRelease;
     private TarnException failure = new TarnException(ErrorCode.UNAVAILABLE, "The partition has no replica");
     private Loop.Timer timer = () -> {};
 
@@ -70,7 +69,6 @@ final class PartitionWatch {
         return watch;
     }
 
-    /** Also completes if the servers are of release 0.5.0, which has no watches. The writes are then saved without counts. */
     CompletableFuture<Void> begun() {
         return begun;
     }
@@ -92,13 +90,8 @@ final class PartitionWatch {
                         .toArray(CompletableFuture<?>[]::new))
                 .whenCompleteAsync(
                         (done, thrown) -> {
-                            if (!counts.isDone()) {
-                                counts.completeExceptionally(
-                                        watched
-                                                ? thrown
-                                                : new TarnException(
-                                                        ErrorCode.UNAVAILABLE,
-                                                        "The servers give counts once they are upgraded"));
+                            if (thrown != null) {
+                                counts.completeExceptionally(thrown);
                             }
                         },
                         loop));
@@ -131,7 +124,6 @@ final class PartitionWatch {
                     pendingAtHome -= atHome;
                     if (thrown != null) {
                         failure = TarnException.from(thrown);
-                        metLastRelease |= failure.code() == ErrorCode.INVALID || failure.code() == ErrorCode.FORBIDDEN;
                     } else if (!watched) {
                         watched = true;
                         timer.cancel();
@@ -148,7 +140,7 @@ final class PartitionWatch {
         }
         if (watched ? pendingAtHome == 0 : pending == 0) {
             timer.cancel();
-            if (watched || metLastRelease) {
+            if (watched) {
                 begun.complete(null);
             } else {
                 begun.completeExceptionally(failure);

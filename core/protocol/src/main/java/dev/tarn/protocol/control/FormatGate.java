@@ -4,7 +4,6 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /**
@@ -13,13 +12,21 @@ import java.util.Optional;
  *
  * <ul>
  *   <li>Below format 5 a cluster has just been started on older data. It takes no command until it has gone on, which takes seconds.
- *   <li>In format 5 it takes all commands but those that need format 6.
- *   <li>In format 6 it takes all commands but the loads of release 0.5.0.
+ *   <li>From format 5 on it takes all commands but those that need a later format.
  * </ul>
  */
 public final class FormatGate {
-    /** The format of the last release. Nothing holds a cluster back from it. */
+    /** Nothing holds a cluster back from this format. Old certificates or data can keep it there, through any number of releases. */
     public static final int OPEN_FORMAT = 5;
+
+    /** The format of release 0.6.0, whose programs and nodes work beside this release's. */
+    public static final int LAST_RELEASES_FORMAT = 6;
+
+    /** Brought spans, numbered runs, restores that controllers own, and scattering. */
+    private static final int FORMAT_6 = 6;
+
+    /** What a command does that nodes of a format before this one would mishandle. */
+    private record Need(String deed, int format) {}
 
     private FormatGate() {}
 
@@ -42,27 +49,18 @@ public final class FormatGate {
     public static void admit(ClusterState state, Command command) {
         requireOpen(state);
         requireUnderstood(state, command);
-        if (refusesOldLoads(state)) {
-            OldPrograms.refuseLoad(command);
-        }
     }
 
-    /** Whether log nodes may store puts against earlier ones. The last release would skip those, or trim what they need. */
+    /** Whether log nodes may store puts against earlier ones. */
     public static boolean allowsSpans(ClusterState state) {
-        return States.inFormat(state, ControlFold.FORMAT);
-    }
-
-    public static boolean refusesOldLoads(ClusterState state) {
-        return States.inFormat(state, ControlFold.FORMAT);
+        return States.inFormat(state, FORMAT_6);
     }
 
     /** For a sender too, since a controller of the last release would ignore what it doesn't know in a command, and carry out the rest. */
     public static void requireUnderstood(ClusterState state, Command command) {
-        if (!States.inFormat(state, ControlFold.FORMAT)) {
-            needOfNewestFormat(command).ifPresent(deed -> {
-                throw new TarnException(ErrorCode.CONFLICT, refusal(deed, ControlFold.FORMAT, state));
-            });
-        }
+        need(command).filter(need -> !States.inFormat(state, need.format)).ifPresent(need -> {
+            throw new TarnException(ErrorCode.CONFLICT, refusal(need.deed, need.format, state));
+        });
     }
 
     private static String refusal(String deed, int needed, ClusterState state) {
@@ -70,17 +68,14 @@ public final class FormatGate {
                 + ". Nothing was changed. To see what the upgrade waits for, run `tarn status`";
     }
 
-    /**
-     * Names what the command does, if a controller or server of the last release would mishandle the state that it makes. The format
-     * can be held back for days, so streamed writes, erasures, rollbacks and plain pushes must never be listed.
-     */
-    private static Optional<String> needOfNewestFormat(Command command) {
+    /** A format can be held back for days, so streamed writes, erasures, rollbacks and plain pushes must never be listed. */
+    private static Optional<Need> need(Command command) {
         return switch (command.getActionCase()) {
             case PUT_FEED ->
-                Optional.of("A feed's run number")
+                Optional.of(new Need("A feed's run number", FORMAT_6))
                         .filter(unused -> command.getPutFeed().getAfter().hasRun());
-            case BEGIN_RESTORE -> Optional.of("A restore");
-            case SCATTER -> Optional.of("Scattering a dataset");
+            case BEGIN_RESTORE -> Optional.of(new Need("A restore", FORMAT_6));
+            case SCATTER -> Optional.of(new Need("Scattering a dataset", FORMAT_6));
             default -> Optional.empty();
         };
     }

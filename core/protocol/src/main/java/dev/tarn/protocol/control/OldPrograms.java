@@ -1,6 +1,5 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.Command;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
@@ -10,54 +9,37 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.rules.ControlFold;
 
 /**
- * Refuses clients and nodes from before release 0.5.0, and the loads that programs of 0.5.0 would begin. A program is known by the
- * control format that its hellos and calls name. See journal/old-programs.md.
+ * Refuses clients and nodes from before release 0.6.0. A program is known by the control format that its hellos and calls name. See
+ * journal/old-programs.md.
  */
 public final class OldPrograms {
-    private static final int OLDEST_FORMAT = 5;
-
     /** Past every real state, so that a client never leaves the one that has it. */
     private static final long LAST_OFFSET = Long.MAX_VALUE / 2;
 
     private OldPrograms() {}
 
-    /** Release 0.5.0 guesses facts about an input that later releases ask for, so its programs begin no load after the upgrade. */
-    static void refuseLoad(Command command) {
-        boolean beginsLoad = command.hasBeginPush() || command.hasPutFeed() || command.hasCarryIds();
-        if (beginsLoad && command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
-            throw refusalOfLoad();
-        }
-    }
-
-    public static TarnException refusalOfLoad() {
-        return new TarnException(
-                ErrorCode.INVALID,
-                "This program is of release 0.5.0, which can no longer begin a push or a restore, or run a feed. Run it again with"
-                        + " release 0.6.0. A feed then goes on where it stopped");
-    }
-
-    /** Whether the holder of that position is from before 0.5.0. */
+    /** Whether the holder of that position is from before 0.6.0. */
     public static boolean isOne(LogPosition holder) {
         return isOne(holder.getKnownFormat());
     }
 
     public static boolean isOne(int knownFormat) {
-        return knownFormat < OLDEST_FORMAT;
+        return knownFormat < FormatGate.LAST_RELEASES_FORMAT;
     }
 
     /** It is a CONFLICT, since an old client whose polls get that refuses its own writes, with this message. */
     public static TarnException refusal() {
         return new TarnException(
                 ErrorCode.CONFLICT,
-                "This program is of release 0.4.0 or earlier, and the cluster no longer serves it. Upgrade it");
+                "This program is of release 0.5.0 or earlier, and the cluster no longer serves it. Upgrade it");
     }
 
     /** For a program that finds the cluster older than itself. */
     public static TarnException oldNode(String node) {
         return new TarnException(
                 ErrorCode.INVALID,
-                node + " is of release 0.4.0 or earlier, which this release can't work with. Upgrade the cluster to"
-                        + " 0.5.0 first, or stop all of its nodes and start them on this release");
+                node + " is of release 0.5.0 or earlier, which this release can't work with. Upgrade the cluster to"
+                        + " 0.6.0 first, or stop all of its nodes and start them on this release");
     }
 
     /**

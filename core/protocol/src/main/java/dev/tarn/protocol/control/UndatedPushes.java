@@ -3,10 +3,7 @@ package dev.tarn.protocol.control;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.protocol.AsOfRefusals;
 
-/**
- * What a push that names no moment must not hide. The fold decides. A pusher asks first, since a controller of release 0.5.0 would
- * date such a push by its start or by a stored rewind.
- */
+/** What a push that names no moment must not hide. The fold decides, and a pusher asks before it reads its input. */
 public final class UndatedPushes {
     private UndatedPushes() {}
 

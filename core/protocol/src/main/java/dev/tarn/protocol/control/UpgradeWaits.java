@@ -56,14 +56,14 @@ public final class UpgradeWaits {
                         + " again. The earlier version goes at the push after that, or with"
                         + " `tarn dataset set " + name + " --retire-after 1m`");
             }
-            if (isBeingRestored(dataset)) {
-                waits.add("Release 0.5.0 is restoring " + name + ". Let that finish, or run `tarn abort " + name + "`");
+            if (!States.inFormat(state, FormatGate.LAST_RELEASES_FORMAT) && isBeingRestored(dataset)) {
+                waits.add("Release 0.5.0 left a restore of " + name + " unfinished. Run `tarn abort " + name + "`");
             }
         });
         return waits;
     }
 
-    /** Its command could no longer wake the feeds that it has paused. */
+    /** Before format 6 only a restore's command could wake the feeds that it had paused. */
     private static boolean isBeingRestored(Dataset dataset) {
         return dataset.getPushesList().stream().anyMatch(push -> push.getOfRestore() && States.running(push));
     }

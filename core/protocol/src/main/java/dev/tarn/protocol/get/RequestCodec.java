@@ -45,7 +45,7 @@ public final class RequestCodec {
     private static final byte SCORE = 1;
     private static final byte ROWS = 2;
 
-    /** Release 0.5.0 takes any view but fields for a score, and this for the length of its field. So it refuses a list as malformed. */
+    /** Stands in a list's request where a score has the length of its field. */
     private static final int NO_SCORE = -1;
 
     private ByteBuffer body = ByteBuffer.allocate(0);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ControlFold {
     /** The newest format of control records. Only the record that starts a format, and later snapshots, bear it. */
-    public static final int FORMAT = 6;
+    public static final int FORMAT = 7;
 
     /** Of all other records, and of the state, which an older release can route by though it can't fold it. */
     private static final int FIRST_FORMAT = 1;

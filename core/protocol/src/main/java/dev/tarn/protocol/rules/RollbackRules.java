@@ -198,7 +198,7 @@ public final class RollbackRules {
 
     /**
      * Whether a rollback names what all regions are to serve already, as when it is run again. Its sender then only waits. A controller
-     * refuses such a command, since a sender of release 0.5.0 would wait for a new number.
+     * refuses such a command, which would make no new version.
      */
     public static boolean isDone(Dataset dataset, Command command) {
         Version current = States.currentVersion(dataset);

@@ -91,7 +91,7 @@ class StateRelayTest {
         feed.reset(ControlFold.EMPTY.toBuilder()
                 .setNextOffset(20)
                 .setLogId(1)
-                .setRaisedFormat(6)
+                .setRaisedFormat(ControlFold.FORMAT)
                 .putRegions("east", Region.newBuilder().setTerm(1).build())
                 .putDatasets(
                         "d",
@@ -105,7 +105,7 @@ class StateRelayTest {
                 .setMoveHorizon(MoveHorizon.newBuilder().setDataset("d").addSteps(7));
         feed.append(20, ControlFold.record(move.build()));
 
-        CompletableFuture<Reply> reply = feed.answer(poll(5).setNextOffset(20).build());
+        CompletableFuture<Reply> reply = feed.answer(poll(6).setNextOffset(20).build());
         endOfWait.run();
         assertThat(Snapshots.decode(reply.join().getStateUpdate().getSnapshot()).getDatasetsMap())
                 .hasEntrySatisfying(

@@ -110,8 +110,7 @@ record CatalogCalls(
 
     CompletableFuture<Json.Content> set(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
-        // The Python client of release 0.5.0 always sends "no_rewind".
-        SetSettings settings = JsonSettings.parse(new JsonObject(json, JsonSettings.membersAnd("no_rewind")), dataset);
+        SetSettings settings = JsonSettings.parse(new JsonObject(json, JsonSettings.membersAnd()), dataset);
         String revision = ifMatch != null ? revision(ifMatch) : "";
         return change(dataset, () -> catalog.set(dataset, settings, revision))
                 .thenApply(done -> member("dataset", dataset));

@@ -51,7 +51,7 @@ final class Enrolment {
 
     private static final int STATED_ROLES_FORMAT = 6;
 
-    /** What a controller answers until it has read the control log. One of release 0.5.0 always answers 0. */
+    /** What a controller answers until it has read the control log. */
     private static final int UNREAD_FORMAT = 1;
 
     private final ClusterConfig cluster;
