@@ -1,6 +1,8 @@
 package dev.tarn.embedded;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ClusterState;
@@ -33,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells one listener of swaps and changes. It takes the {@link ChangedKeys} of the reader's own stores from cursors of its own, so a slow
- * listener holds up nothing and needs no queue. Where those can't tell what has changed, the listener is told of a swap.
+ * listener holds up nothing and needs no queue. Where those can't tell what has changed, or keep failing to, the listener is told of a
+ * swap. Any failure that lasts is among the reader's troubles.
  *
  * <p>The loop starts one job at a time, and the jobs own the cursors.
  */
@@ -47,16 +50,28 @@ final class ChangeNotifier implements Runnable {
 
     private static final long RETRY_MS = 1_000;
 
+    /** Fewer failures in a row are usual, as when a step meets a swap or a compaction. */
+    private static final int MOST_FAILURES = 5;
+
     /** A listener scans all rows at a swap, and erasures may come all day. */
     private static final long ERASURE_SWAPS_APART_MS = 60_000;
 
     private final Follower follower;
+    private final ReadRight right;
     private final ChangeListener listener;
     private final Activity activity;
     private final Executor thread;
 
     private boolean running;
     private boolean due;
+
+    /** Of steps in a row, and the last one's cause. */
+    private int failures;
+
+    private String lastFailure = "";
+
+    /** How often in a row the keys of a partition, by its number, couldn't be read. */
+    private final Multiset<Integer> unread = HashMultiset.create();
 
     /** Only an erased key's hash is known, so an erasure is told as a swap. */
     private volatile boolean erasuresUntold;
@@ -80,8 +95,9 @@ final class ChangeNotifier implements Runnable {
 
     private record Oversized(int partition, ByteString key) {}
 
-    ChangeNotifier(Follower follower, ChangeListener listener, Activity activity, Executor thread) {
+    ChangeNotifier(Follower follower, ReadRight right, ChangeListener listener, Activity activity, Executor thread) {
         this.follower = follower;
+        this.right = right;
         this.listener = listener;
         this.activity = activity;
         this.thread = thread;
@@ -94,6 +110,9 @@ final class ChangeNotifier implements Runnable {
     }
 
     Optional<String> trouble() {
+        if (failures >= MOST_FAILURES) {
+            return Optional.of("A listener is behind, and may have old rows: " + lastFailure);
+        }
         return Optional.of(refused.size())
                 .filter(rows -> rows > 0)
                 .map(rows -> "A listener doesn't catch TOO_LARGE, and may keep the old values of rows: " + rows);
@@ -110,12 +129,19 @@ final class ChangeNotifier implements Runnable {
         due = false;
         running = true;
         // Not a job of the activity, since closing the files must not wait for the application.
-        activity.when(CompletableFuture.supplyAsync(() -> step(serving), thread), this::ended, failure -> {
-            if (failure.code() != ErrorCode.UNAVAILABLE) {
+        activity.when(CompletableFuture.supplyAsync(() -> step(serving), thread), this::stepped, failure -> {
+            failures++;
+            lastFailure = String.valueOf(failure.getMessage());
+            if (failure.code() != ErrorCode.UNAVAILABLE && !right.isDenied()) {
                 LOG.error("A listener of an embedded reader failed, and will be called again", failure);
             }
             activity.after(RETRY_MS, () -> ended(true));
         });
+    }
+
+    private void stepped(boolean more) {
+        failures = 0;
+        ended(more);
     }
 
     private void ended(boolean more) {
@@ -135,6 +161,7 @@ final class ChangeNotifier implements Runnable {
 
     /** Whether there may be more to tell. */
     private boolean step(Serving serving) {
+        right.require();
         if (!moveTo(serving)) {
             tellSwap(serving);
             return true;
@@ -209,6 +236,7 @@ final class ChangeNotifier implements Runnable {
         told = null;
         listener.onSwap(serving.version());
         refused.clear();
+        unread.clear();
         cursors = now;
         patches = List.of();
         told = serving;
@@ -234,7 +262,17 @@ final class ChangeNotifier implements Runnable {
         }
         ChangedKeys changed = serving.changedKeys(partition);
         Keys keys = new Keys();
-        Optional<ChangeCursor> next = serving.read(partition, _ -> changed.step(from, patches, keys));
+        Optional<ChangeCursor> next;
+        try {
+            next = serving.read(partition, _ -> changed.step(from, patches, keys));
+            unread.setCount(partition, 0);
+        } catch (RuntimeException e) {
+            unread.add(partition);
+            if (unread.count(partition) < MOST_FAILURES) {
+                throw e;
+            }
+            return false;
+        }
         if (next.isPresent()) {
             tellKeys(serving, partition, keys.found);
             changed.requireUnchanged();

@@ -86,7 +86,7 @@ public final class EmbeddedCore {
     }
 
     public void listen(ChangeListener listener) {
-        follower.watch(activity -> new ChangeNotifier(follower, listener, activity, mayBlock));
+        follower.watch(activity -> new ChangeNotifier(follower, right, listener, activity, mayBlock));
     }
 
     /** As {@link EmbeddedReader#scan}. It waits for each partition through {@code await}. */

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,11 +138,10 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
 
         /** Null for the stream store. */
         private @Nullable Base damagedBase(TarnException damage) {
-
             return switch (damage) {
                 case Lookup.Failed lookup -> lookup.damagedBase();
                 case DamagedBaseException named ->
-                    layers.bases()
+                    Stream.concat(layers.bases(), replica == null ? Stream.empty() : replica.bases())
                             .filter(base -> base.directory().equals(named.directory()))
                             .findFirst()
                             .orElse(layers.beneath().base());

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.security.Audit;
 import dev.tarn.security.CallRules;
@@ -16,19 +17,24 @@ import dev.tarn.security.Redaction;
 import io.netty.buffer.ByteBuf;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** Passes on those requests of one TLS connection that its caller has the right to make, and throws for the others. */
+/**
+ * Passes on those requests of one TLS connection that its caller has the right to make, and throws for the others. A read may wait, so its
+ * caller must still have the right when it is answered.
+ */
 final class RequestAuthorizer implements CallHandler, GetService {
     private final Keyring keyring;
     private final SSLEngine engine;
     private final CallRules rules;
     private final CallHandler calls;
     private final GetService gets;
-    private @Nullable Keys identifiedWith;
-    private @Nullable Caller caller;
+    private @Nullable Identified identified;
+
+    private record Identified(Caller caller, X509Certificate certificate, Keys keys) {}
 
     RequestAuthorizer(Keyring keyring, SSLEngine engine, CallRules rules, CallHandler calls, GetService gets) {
         this.keyring = keyring;
@@ -40,19 +46,42 @@ final class RequestAuthorizer implements CallHandler, GetService {
 
     @Override
     public CompletableFuture<Reply> handle(Call call) {
-        Caller asking = caller();
-        Redaction redaction = new Redaction(asking, rules.datasetNames());
-        CompletableFuture<Reply> reply = Audit.ofCall(asking, call, rules.datasetNames(), () -> {
-            rules.check(asking, call);
+        Identified asking = identified();
+        CompletableFuture<Reply> reply = Audit.ofCall(asking.caller(), call, rules.datasetNames(), () -> {
+            rules.check(asking.caller(), call);
             return calls.handle(call);
         });
-        return redaction.hidesNothing() ? reply : reply.thenCompose(whole -> RedactedReplies.of(whole, redaction));
+        return reply.thenCompose(whole -> {
+            // The caller of a change must learn that it was made.
+            Caller now = CallRules.mayChange(call)
+                    ? asking.caller()
+                    : checkAgain(asking, caller -> rules.check(caller, call));
+            Redaction redaction = new Redaction(now, rules.datasetNames());
+            return redaction.hidesNothing()
+                    ? CompletableFuture.completedFuture(whole)
+                    : RedactedReplies.of(whole, redaction);
+        });
     }
 
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
-        rules.checkRead(caller(), RequestCodec.datasetIdOf(request));
-        gets.serve(request, exchange);
+        Identified asking = identified();
+        long datasetId = RequestCodec.datasetIdOf(request);
+        rules.checkRead(asking.caller(), datasetId);
+        gets.serve(request, new CheckedExchange(exchange, asking, datasetId));
+    }
+
+    /** Returns the caller with the rights that it has now. Any thread may call it. */
+    private Caller checkAgain(Identified asking, Consumer<Caller> check) {
+        Keys keys = keyring.keys();
+        if (keys.equals(asking.keys())) {
+            return asking.caller();
+        }
+        Caller now = keys.holderOf(asking.certificate()).orElseThrow(() -> refusal(asking.certificate(), true));
+        if (!now.equals(asking.caller())) {
+            check.accept(now);
+        }
+        return now;
     }
 
     @Override
@@ -60,14 +89,17 @@ final class RequestAuthorizer implements CallHandler, GetService {
         gets.flush();
     }
 
-    private Caller caller() {
+    private Identified identified() {
         Keys keys = keyring.keys();
-        if (caller == null || !keys.equals(identifiedWith)) {
+        Identified known = identified;
+        if (known == null || !keys.equals(known.keys())) {
+            X509Certificate shown = certificate();
             // A resumed TLS session skips the handshake's check of the dates.
-            caller = keys.holderOf(certificate()).orElseThrow(this::refusal);
-            identifiedWith = keys;
+            known = new Identified(
+                    keys.holderOf(shown).orElseThrow(() -> refusal(shown, identified != null)), shown, keys);
+            identified = known;
         }
-        return caller;
+        return known;
     }
 
     private X509Certificate certificate() {
@@ -78,16 +110,60 @@ final class RequestAuthorizer implements CallHandler, GetService {
         }
     }
 
-    private TarnException refusal() {
+    private static TarnException refusal(X509Certificate shown, boolean wasAccepted) {
         // One that was accepted before is about to be closed, and may come back with a newer certificate.
         return new TarnException(
-                caller == null ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
-                "The certificate " + certificate().getSubjectX500Principal().getName()
+                wasAccepted ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHENTICATED,
+                "The certificate " + shown.getSubjectX500Principal().getName()
                         + " has expired or been withdrawn, or needs `tarn security renew` after an upgrade, or this node's access.json is older than it");
     }
 
     @Override
     public void sent(Reply reply) {
         calls.sent(reply);
+    }
+
+    /** Refuses room for the reply to a caller that has lost its right. */
+    private final class CheckedExchange implements Exchange {
+        private final Exchange exchange;
+        private final Identified asking;
+        private final long datasetId;
+
+        CheckedExchange(Exchange exchange, Identified asking, long datasetId) {
+            this.exchange = exchange;
+            this.asking = asking;
+            this.datasetId = datasetId;
+        }
+
+        @Override
+        public ByteBuf allocate(int bytes) {
+            checkAgain(asking, caller -> rules.checkRead(caller, datasetId));
+            return exchange.allocate(bytes);
+        }
+
+        @Override
+        public void reply(ByteBuf allocated) {
+            exchange.reply(allocated);
+        }
+
+        @Override
+        public void fail(TarnException failure) {
+            exchange.fail(failure);
+        }
+
+        @Override
+        public boolean isOnItsThread() {
+            return exchange.isOnItsThread();
+        }
+
+        @Override
+        public @Nullable Turn turn() {
+            return exchange.turn();
+        }
+
+        @Override
+        public void resume(Runnable task) {
+            exchange.resume(task);
+        }
     }
 }

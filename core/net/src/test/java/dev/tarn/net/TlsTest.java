@@ -6,18 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.proto.Call;
+import dev.tarn.proto.Erase;
+import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService;
 import dev.tarn.security.Authority;
+import dev.tarn.security.Keyring;
+import dev.tarn.security.Keys;
 import dev.tarn.security.Rights;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +89,49 @@ class TlsTest {
             await().untilAsserted(
                             () -> assertThatThrownBy(() -> call(leaked, server)).hasMessageContaining("withdrawn"));
             await().ignoreExceptions().untilAsserted(() -> call(alice, server));
+        }
+    }
+
+    /** S1907. */
+    @Test
+    void aReadThatHasWaitedNeedsItsRightStillAndAChangeIsAnswered() throws Exception {
+        authority.setUser("alice", new Rights(List.of(), List.of(), List.of("people"), List.of("people")));
+        CompletableFuture<Reply> later = new CompletableFuture<>();
+        CompletableFuture<GetService.Exchange> get = new CompletableFuture<>();
+        CountDownLatch arrived = new CountDownLatch(2);
+        RpcServer.Services services = new RpcServer.Services(
+                call -> {
+                    arrived.countDown();
+                    return later;
+                },
+                (request, exchange) -> get.complete(exchange),
+                id -> "people");
+        try (RpcServer server = RpcServer.start(cluster.asNode("here"), HOST, 0, services);
+                NettyTransport alice = new NettyTransport(cluster.asUser("alice"), 1)) {
+            String address = HOST + ":" + server.port();
+            var stream = alice.call(
+                    address,
+                    Call.newBuilder()
+                            .setFetchStream(FetchStream.getDefaultInstance())
+                            .build(),
+                    60_000);
+            var erasure = alice.call(
+                    address,
+                    Call.newBuilder().setErase(Erase.getDefaultInstance()).build(),
+                    60_000);
+            var unused = alice.get(address, new GetRequest(1, 1, new byte[][] {{1}}, new long[1], 0, null), 60_000);
+            assertThat(arrived.await(1, TimeUnit.MINUTES)).isTrue();
+            GetService.Exchange exchange = get.get(1, TimeUnit.MINUTES);
+
+            Keyring keyring = Keyring.of(cluster.asNode("here").security());
+            Keys before = keyring.keys();
+            authority.setUser("alice", new Rights(List.of("others"), List.of(), List.of(), List.of()));
+            await().atMost(Duration.ofMinutes(1)).until(() -> !keyring.keys().equals(before));
+            later.complete(Reply.getDefaultInstance());
+
+            assertThatThrownBy(stream::join).hasMessageContaining("lacks the read right");
+            assertThatThrownBy(() -> exchange.allocate(1)).hasMessageContaining("lacks the read right");
+            assertThat(erasure).succeedsWithin(Duration.ofMinutes(1));
         }
     }
 

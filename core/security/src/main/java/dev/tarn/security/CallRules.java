@@ -62,6 +62,14 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         }
     }
 
+    /** Whether a user's call may change something, so that no refusal may replace its answer. */
+    public static boolean mayChange(Call call) {
+        return switch (call.getKindCase()) {
+            case COMMAND, ERASE, TAKE_OVER_LEDGER, RECOVER_ERASURES, OVERRIDE_GUARD -> true;
+            default -> false;
+        };
+    }
+
     public void checkRead(Caller caller, long datasetId) {
         check(caller, Right.READ, datasetId);
     }

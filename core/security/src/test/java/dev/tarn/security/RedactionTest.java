@@ -2,12 +2,19 @@ package dev.tarn.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetResult;
 import dev.tarn.proto.DatasetTraffic;
 import dev.tarn.proto.HotKey;
 import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.ServerReport;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RedactionTest {
@@ -30,6 +37,31 @@ class RedactionTest {
             assertThat(new Redaction(caller, id -> null).apply(result.build()).equals(result.build()))
                     .isEqualTo(readable.equals("people"));
         }
+    }
+
+    /** W1905. A marked field that no dataset surrounds is blanked for every user of one dataset. */
+    @Test
+    void everyMarkedFieldOfAReplyLiesWithinItsDataset() {
+        assertThat(markedOutsideADataset(Reply.getDescriptor(), new HashSet<>()))
+                .isEmpty();
+    }
+
+    private static List<String> markedOutsideADataset(Descriptor type, Set<Descriptor> seen) {
+        if (!seen.add(type)
+                || type.equals(Dataset.getDescriptor())
+                || type.findFieldByName("dataset") != null
+                || type.findFieldByName("dataset_id") != null) {
+            return List.of();
+        }
+        List<String> marked = new ArrayList<>();
+        for (FieldDescriptor field : type.getFields()) {
+            if (field.getOptions().getDebugRedact()) {
+                marked.add(field.getFullName());
+            } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+                marked.addAll(markedOutsideADataset(field.getMessageType(), seen));
+            }
+        }
+        return marked;
     }
 
     @Test

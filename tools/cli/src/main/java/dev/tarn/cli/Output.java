@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -62,6 +64,16 @@ public final class Output {
 
     private static String plain(BigDecimal number) {
         return number.round(THREE_DIGITS).stripTrailingZeros().toPlainString();
+    }
+
+    /** Throws if anything that was printed has been lost, which a PrintWriter keeps to itself. */
+    static void requireWritten(PrintWriter out) {
+        if (out.checkError()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Can't write to standard output, so the output is incomplete. Any change that the command has made stands."
+                            + " Check for a full disk or a closed pipe");
+        }
     }
 
     /** JSON is UTF-8 whatever the locale. */

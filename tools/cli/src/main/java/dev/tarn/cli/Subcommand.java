@@ -92,9 +92,10 @@ public abstract class Subcommand implements Callable<Integer> {
         print(String.valueOf(json() ? document : text));
     }
 
-    /** A result that is JSON with or without --json. */
+    /** A result that is JSON with or without --json. Throws if it can't be written. */
     protected final void print(String document) {
         spec.commandLine().getOut().println(document);
+        Output.requireWritten(spec.commandLine().getOut());
     }
 
     /** Progress and remarks, on standard error. */

@@ -30,6 +30,7 @@ import dev.tarn.cli.restore.RestoreCommand;
 import dev.tarn.cli.write.FeedsCommand;
 import dev.tarn.cli.write.IngestCommand;
 import dev.tarn.cli.write.WriteCommand;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.server.Scheduling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,8 +41,12 @@ import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the command line, and the options that every command takes. */
@@ -152,6 +157,20 @@ public final class Tarn {
         return commandLine(COMMANDS);
     }
 
+    /** No command succeeds with its output lost, whatever printed that. */
+    private static int execute(ParseResult parsed) {
+        int exitCode = new RunLast().execute(parsed);
+        CommandLine command = parsed.asCommandLineList().getLast();
+        try {
+            if (exitCode == ExitCode.OK) {
+                Output.requireWritten(command.getOut());
+            }
+            return exitCode;
+        } catch (TarnException e) {
+            throw new ExecutionException(command, String.valueOf(e.getMessage()), e);
+        }
+    }
+
     private static CommandLine commandLine(List<Class<?>> commands) {
         Tarn tarn = new Tarn();
         Failures failures = new Failures(tarn);
@@ -169,6 +188,7 @@ public final class Tarn {
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, new DurationConverter())
                 .setUsageHelpAutoWidth(true)
+                .setExecutionStrategy(Tarn::execute)
                 .setParameterExceptionHandler(failures)
                 .setExecutionExceptionHandler(failures);
         commandLine.setOut(Output.utf8(System.out));

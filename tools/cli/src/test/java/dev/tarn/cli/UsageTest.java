@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.testing.CommandResult;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -157,6 +159,29 @@ class UsageTest {
         assertThat(run("ingest", "d", "--brokers", "127.0.0.1:1", "--topic", "t", "--avro", file, "--cluster", none)
                         .stderr())
                 .contains("no cluster file");
+    }
+
+    /** W1909. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--version",
+                "get --help",
+                "size --keys 1000 --row 1KB --servers 3",
+                "size --keys 1000 --row 1KB --servers 3 --json"
+            })
+    void aCommandThatCantWriteItsOutputFails(String words) {
+        PrintStream closed = new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8);
+        closed.close();
+        StringWriter err = new StringWriter();
+
+        int exitCode = Tarn.commandLine()
+                .setOut(Output.utf8(closed))
+                .setErr(new PrintWriter(err))
+                .execute(words.split(" "));
+
+        assertThat(exitCode).isOne();
+        assertThat(err.toString()).containsOnlyOnce("Can't write to standard output");
     }
 
     @Test

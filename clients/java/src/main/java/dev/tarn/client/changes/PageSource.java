@@ -88,6 +88,7 @@ public final class PageSource {
                 .thenApply(reply -> {
                     ChangePage page = reply.getChangePage();
                     silentAtMs.remove(next.server().getName());
+                    requireNames(page);
                     return new Answer(page, page.hasFreshMs() ? sentMs + page.getFreshMs() : Freshness.NEVER);
                 })
                 .exceptionallyComposeAsync(
@@ -107,6 +108,14 @@ public final class PageSource {
                             return ask(tries, call, saysLess ? last : cause);
                         },
                         loop);
+    }
+
+    /** A server of release 0.6.0 blanks the rows of a user who can't read all datasets. */
+    private static void requireNames(ChangePage page) {
+        if (page.getRowsList().stream().anyMatch(row -> !row.hasKey() && !row.hasErased())) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "The server sent rows without keys. Call again once it has been upgraded");
+        }
     }
 
     static boolean isDenial(TarnException failure) {

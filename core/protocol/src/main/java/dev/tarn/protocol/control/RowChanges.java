@@ -18,6 +18,14 @@ import java.util.stream.Stream;
 /**
  * Tells which layers have the keys that may read differently in two versions. It compares rows and not numbers, since a group's other
  * member or an aborted canary changes the number alone. A layer is named by its patch's id, or by its place in the version.
+ *
+ * <p>A consumer is reset unless the step is proven harmless. That takes all of these:
+ *
+ * <ol>
+ *   <li>Every number since the consumer's is a kept version, or is known to have added no rows.
+ *   <li>Each of those versions has the consumer's full push, or a repeat of it over no stream, and its schema and its losses.
+ *   <li>Each patch that came or went is still held, and a merge has all keys of the consumer's patches.
+ * </ol>
  */
 public final class RowChanges {
     public static final long CHECKPOINT = 0;
@@ -60,6 +68,9 @@ public final class RowChanges {
         List<Long> has = now.getPatchesList();
         List<Long> merged = has.isEmpty() ? List.of() : merges(dataset, has.get(0));
         int shared = commonStart(had, merged);
+        if (!had.subList(0, shared).stream().allMatch(patch -> mergeHasKeysOf(dataset, patch))) {
+            return Optional.empty();
+        }
         had.subList(0, shared).clear();
         if (shared > 0 && shared == merged.size()) {
             had.add(0, has.get(0));
@@ -125,11 +136,19 @@ public final class RowChanges {
                 .findFirst();
         boolean isKept = States.withFormer(dataset).stream()
                 .anyMatch(kept -> kept.getPatchesList().contains(layer));
-        // The merge doesn't show that a rewrite had left an erased prefix's keys out of this patch.
-        boolean mayLackErased =
-                dataset.getSpec().getPlacingColumns() > 0 && dataset.hasLedger() && mayBeRewritten(dataset, layer);
-        return merge.filter(unused -> !mayLackErased)
+        return merge.filter(unused -> mergeHasKeysOf(dataset, layer))
                 .or(() -> Optional.of(layer).filter(own -> isKept));
+    }
+
+    /** Whether the version has that patch, by itself or in a merge. */
+    public static boolean serves(Dataset dataset, Version version, long patch) {
+        return version.getPatchesList().stream()
+                .anyMatch(own -> own == patch || merges(dataset, own).contains(patch));
+    }
+
+    /** An erased prefix's keys are sought in the layers. A merge doesn't show that a rewrite had left them out of one of its patches. */
+    private static boolean mergeHasKeysOf(Dataset dataset, long patch) {
+        return dataset.getSpec().getPlacingColumns() == 0 || !dataset.hasLedger() || !mayBeRewritten(dataset, patch);
     }
 
     public static boolean mayBeRewritten(Dataset dataset, long patch) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.log.KafkaClients;
@@ -32,6 +34,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.get.View;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.security.Keyring;
 import dev.tarn.store.stream.StreamChunk;
@@ -42,11 +45,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +131,75 @@ class SecurityIT {
             assertForbidden(owner.admin().createDataset(spec("mine"), null));
             assertForbidden(owner.admin().deleteDataset("other"));
             assertForbidden(owner.admin().setRegionDrained("west", true));
+        }
+    }
+
+    /** W1905. */
+    @Test
+    void everyKindOfReadGivesAUserOfOneDatasetItsRows(@TempDir Path dir) throws IOException {
+        String name = "ads.placed";
+        String rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"a\":1,\"b\":2,\"n\":3,\"v\":[0.5,1.5]}\n")
+                .toString();
+        cluster.tarn("--user", "owner", "dataset", "create", name, "--key=a,b", "--place-by=a", "--partitions=1");
+        cluster.tarn("--user", "writer", "push", name, rows);
+        for (String user : List.of("reader", "owner")) {
+            try (TarnClient client = connect(user)) {
+                RecordDataset records = client.records(name);
+                List<Object> key = List.of(1, 2);
+                float[] query = {2, 2};
+                await().atMost(PATIENCE).until(() -> records.get(key).value() != null);
+                assertThat(records.get(key, ReadOptions.DEFAULT.withVersion(1))
+                                .value()
+                                .get("n"))
+                        .isEqualTo(3L);
+                assertThat(records.select("n").get(key).value().get("n")).isEqualTo(3L);
+                assertThat(records.list(1).values()).map(row -> row.get("n")).containsExactly(3L);
+                assertThat(records.score(List.of(key), "v", View.Metric.DOT, query)
+                                .values())
+                        .containsExactly(4f);
+                assertThat(records.top(1, 1, "v", View.Metric.DOT, query).values())
+                        .containsExactly(4f);
+                assertThat(client.changes(name, ChangeOptions.SNAPSHOT).rows())
+                        .map(row -> row.key() + "=" + row.record().get("n"))
+                        .containsExactly("[1,2]=3");
+                assertThat(client.admin().describe(name).join().getSchemasList())
+                        .isNotEmpty();
+                assertForbidden(client.changesAsync("other", ChangeOptions.SNAPSHOT));
+            }
+        }
+        cluster.tarn("--user", "reader", "verify", name);
+    }
+
+    /** S1907. */
+    @Test
+    void aWaitingCallGetsNoRowsOnceItsUserHasLostTheRight() throws Exception {
+        String name = "awaited";
+        cluster.tarn("dataset", "create", name, "--bytes", "--partitions=1");
+        List<String> users = List.of("removed", "narrowed", "kept");
+        users.forEach(user -> cluster.tarn("security", "user", user, "--read", name));
+        try (TarnClient admin = connect("admin");
+                HttpClient http = HttpClient.newBuilder().sslContext(tls()).build()) {
+            String token = admin.changes(name, ChangeOptions.SNAPSHOT).next();
+            List<String> logins = new ArrayList<>();
+            List<CompletableFuture<Integer>> waits = new ArrayList<>();
+            for (String user : users) {
+                String login = bearer(user);
+                await().atMost(PATIENCE).until(() -> get(name, login) == 200);
+                logins.add(login);
+                HttpRequest call = HttpRequest.newBuilder(
+                                cluster.gateway("east").resolve("/v1/datasets/" + name + "/changes"))
+                        .header("Authorization", login)
+                        .POST(BodyPublishers.ofString("{\"from\":\"" + token + "\",\"wait_ms\":30000}"))
+                        .build();
+                waits.add(http.sendAsync(call, BodyHandlers.discarding()).thenApply(HttpResponse::statusCode));
+            }
+            cluster.tarn("security", "remove", "removed");
+            cluster.tarn("security", "user", "narrowed", "--read", "other");
+            await().atMost(PATIENCE).until(() -> get(name, logins.get(0)) == 401 && get(name, logins.get(1)) == 403);
+
+            admin.raw(name).put(KEY, KEY);
+
+            assertThat(waits).map(CompletableFuture::join).containsExactly(401, 403, 200);
         }
     }
 

@@ -21,6 +21,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import dev.tarn.security.Audit;
 import dev.tarn.security.Caller;
+import dev.tarn.security.Keyring;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -99,10 +100,32 @@ final class HttpRouter {
     /** Decides who calls. Every request but those for static files passes through here. */
     Caller admit(HttpRequest head) {
         guard.check(head);
-        return resources.keyring == null
-                ? Caller.ANYONE
-                : Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
-                        .identify(resources.keyring);
+        return resources.keyring == null ? Caller.ANYONE : login(head).identify(resources.keyring);
+    }
+
+    private static Login login(HttpRequest head) {
+        return Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    }
+
+    private Datasets permitted(HttpRequest head) {
+        Keyring users = resources.keyring;
+        return users == null ? datasets : new PermittedDatasets(datasets, users, () -> login(head));
+    }
+
+    /** Drops an answer about the catalog unless the caller still has the rights for which it was made. */
+    private CompletableFuture<HttpReply> forSame(Caller caller, HttpRequest head, CompletableFuture<HttpReply> answer) {
+        return answer.thenApply(reply -> {
+            try {
+                if (!admit(head).equals(caller)) {
+                    throw new TarnException(
+                            ErrorCode.UNAVAILABLE, "The user's rights changed during the call. Call again");
+                }
+                return reply;
+            } catch (TarnException e) {
+                reply.body().release();
+                throw e;
+            }
+        });
     }
 
     /** Never fails: a failure has its answer too. */
@@ -128,27 +151,27 @@ final class HttpRouter {
         Caller caller = admit(head);
         if (path.equals(STATUS_PATH)) {
             call = "status";
-            return onlyGet(
+            return show(
+                    caller,
                     head,
-                    () -> read(
-                            () -> catalog.overview(caller),
-                            json -> new Content(HttpReply.JSON, out -> out.write(json))));
+                    () -> catalog.overview(caller),
+                    json -> new Content(HttpReply.JSON, out -> out.write(json)));
         }
         if (path.equals("/v1/datasets") || path.equals("/v1/datasets/")) {
             call = "datasets";
-            return onlyGet(head, () -> read(new VersionCalls(catalog, caller)::datasets, Content::json));
+            return show(caller, head, new VersionCalls(catalog, caller)::datasets, Content::json);
         }
         Matcher match = CALL_PATH.matcher(path);
         if (!match.matches()) {
             Matcher erasure = ERASURE_PATH.matcher(path);
             if (erasure.matches()) {
                 call = "erasure";
-                return onlyGet(
+                return show(
+                        caller,
                         head,
-                        () -> read(
-                                () -> new ErasureCalls(catalog, caller)
-                                        .status(erasure.group(1), Long.parseLong(erasure.group(2))),
-                                Content::json));
+                        () -> new ErasureCalls(catalog, caller)
+                                .status(erasure.group(1), Long.parseLong(erasure.group(2))),
+                        Content::json);
             }
             throw new TarnException(
                     ErrorCode.NOT_FOUND,
@@ -159,7 +182,7 @@ final class HttpRouter {
         String action = match.group(ofGroup ? 4 : 2);
         if ("versions".equals(action)) {
             call = action;
-            return onlyGet(head, () -> read(() -> new VersionCalls(catalog, caller).versions(dataset), Content::json));
+            return show(caller, head, () -> new VersionCalls(catalog, caller).versions(dataset), Content::json);
         }
         if (dataset != null && action == null) {
             if (!ON_A_DATASET.containsKey(head.method())) {
@@ -174,10 +197,12 @@ final class HttpRouter {
         Executor parser = resources.parserFor(body.length);
         BufferBudget.Account tree = CHANGE_NOTHING.contains(call) ? readTree : writeTree;
         long treeBytes = treeBytes(body);
-        CompletableFuture<Void> held = tree.tryHold(treeBytes)
+        boolean hasRoom = tree.tryHold(treeBytes);
+        CompletableFuture<Void> held = hasRoom
                 ? completedFuture(null)
                 : tree.awaitHold(treeBytes).whenCompleteAsync((_, _) -> {}, channel.eventLoop());
-        Supplier<CompletableFuture<HttpReply>> attempt = () -> invoke(caller, dataset, parse(body), head, parser);
+        Supplier<CompletableFuture<HttpReply>> attempt =
+                () -> invoke(hasRoom ? caller : admit(head), dataset, parse(body), head, parser);
         boolean audited = !CHANGE_NOTHING.contains(call) && !call.equals("write");
         return held.thenComposeAsync(
                         _ -> audited ? Audit.ofRequest(caller, call, dataset, attempt) : attempt.get(), parser)
@@ -211,7 +236,7 @@ final class HttpRouter {
         }
         boolean arrow = wantsArrow(head);
         Management catalog = CHANGE_NOTHING.contains(call) ? this.catalog : this.catalog.onBehalfOf(peer);
-        HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
+        HttpCalls calls = new HttpCalls(permitted(head));
         CatalogCalls changes =
                 new CatalogCalls(catalog, datasets, caller, peer, head.headers().get(HttpHeaderNames.IF_MATCH));
         return switch (call) {
@@ -230,7 +255,7 @@ final class HttpRouter {
             case "abort" -> change(new VersionCalls(catalog, caller).abort(dataset, body));
             case "grow" -> change(new VersionCalls(catalog, caller).grow(dataset, body));
             case "rollback" -> change(new VersionCalls(catalog, caller).rollBack(dataset, body));
-            case "describe" -> changes.describe(dataset);
+            case "describe" -> forSame(caller, head, changes.describe(dataset));
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));
             default -> change(calls.write(dataset, body, peer, writeRoom, parser));
@@ -244,6 +269,12 @@ final class HttpRouter {
 
     private <T> CompletableFuture<HttpReply> read(Supplier<CompletableFuture<T>> fetch, Function<T, Content> content) {
         return room.run(0, () -> fetch.get().thenApplyAsync(result -> encode(content.apply(result)), room.encoder()));
+    }
+
+    /** Answers a GET of something in the catalog. */
+    private <T> CompletableFuture<HttpReply> show(
+            Caller caller, HttpRequest head, Supplier<CompletableFuture<T>> fetch, Function<T, Content> content) {
+        return onlyGet(head, () -> forSame(caller, head, read(fetch, content)));
     }
 
     private HttpReply encode(Content content) {

@@ -44,7 +44,7 @@ final class RedisHandshake {
     /** Those of the datasets that the connection's user may reach, whoever that is at the time. */
     Datasets permitted(Datasets datasets) {
         Keyring users = keyring;
-        return users == null ? datasets : new PermittedDatasets(datasets, () -> login.identify(users));
+        return users == null ? datasets : new PermittedDatasets(datasets, users, () -> login);
     }
 
     boolean awaitsLogin() {

@@ -9,6 +9,7 @@ import dev.tarn.store.stream.StreamedPrefixes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica as reads see it. Any thread may read it and report damage; the server's loop makes the changes. */
@@ -85,6 +86,11 @@ public final class Replica {
             }
         }
         return null;
+    }
+
+    /** Of all versions that it holds. */
+    public Stream<Base> bases() {
+        return Arrays.stream(versions).flatMap(version -> version.layers().bases());
     }
 
     /** Null unless a version that it holds has that patch. */

@@ -7,6 +7,7 @@ import dev.tarn.proto.KeyPrint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.RowChanges;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.store.base.Base;
@@ -83,7 +84,9 @@ public final class ChangedKeys {
             return Optional.empty();
         }
         while (cursor.getLayersDone() < wanted.size() && out.hasRoom()) {
-            stepInLayer(cursor, wanted.get(cursor.getLayersDone()), out);
+            if (!stepInLayer(cursor, wanted.get(cursor.getLayersDone()), out)) {
+                return Optional.empty();
+            }
         }
         // Room is left only if each source has run dry.
         cursor.setCaughtUp(out.hasRoom()).setFloor(Math.max(cursor.getFloor(), state.position()));
@@ -178,10 +181,17 @@ public final class ChangedKeys {
         return out.addErasure(print.build(), mayRepeatDropped ? cursor.getGap().getFrom() : entry.offset());
     }
 
-    private void stepInLayer(ChangeCursor.Builder cursor, long name, Proposals out) {
+    /** False if the layer's keys can't be had. */
+    private boolean stepInLayer(ChangeCursor.Builder cursor, long name, Proposals out) {
         Layers.Beneath layer =
                 name == RowChanges.CHECKPOINT || name == RowChanges.BASE ? layers.beneath() : replica.patch(name);
         if (layer == null) {
+            // Only a patch that is served is sure to come. One that was rolled back may never fit.
+            if (States.version(dataset, version.number())
+                    .filter(served -> RowChanges.serves(dataset, served, name))
+                    .isEmpty()) {
+                return false;
+            }
             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica doesn't hold a patch whose keys have changed");
         }
         Base base = base(name, layer);
@@ -194,6 +204,7 @@ public final class ChangedKeys {
         if (ended) {
             cursor.clearLayer().setLayersDone(cursor.getLayersDone() + 1);
         }
+        return true;
     }
 
     private static @Nullable Base base(long name, Layers.Beneath layer) {

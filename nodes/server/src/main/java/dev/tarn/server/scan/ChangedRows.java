@@ -15,6 +15,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.RowChanges;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.ListedKeys;
@@ -150,15 +151,21 @@ final class ChangedRows extends Proposals {
             return true;
         }
         add(ChangePage.Row.newBuilder().setErased(print).build());
-        return placement.columns() == 0 || (!mayOmitKeysOf(offset) && addKeysOfPrefix(print.getScreen()));
+        return placement.columns() == 0 || (layersHaveKeysOf(offset) && addKeysOfPrefix(print.getScreen()));
     }
 
-    /** Full pushes, checkpoints and rewrites leave out the keys of the erasures that a replica needs before it may serve them. */
-    private boolean mayOmitKeysOf(long erasure) {
+    /** Whether every layer that may be served is proven to have the keys that this erasure hides. */
+    private boolean layersHaveKeysOf(long erasure) {
         int partition = Partitions.inStream(dataset, call.getPartition());
         return States.neededPushes(known.get()).stream()
-                .filter(push -> !push.getPatch() && !States.running(push))
-                .anyMatch(push -> States.minPosition(push).get(partition) > erasure);
+                .filter(push -> !States.running(push))
+                .allMatch(push -> switch (PushKind.of(push)) {
+                    // A patch takes no layer's place, and RowChanges judges a merge.
+                    case PATCH, MERGE -> true;
+                    // These leave out only the erasures that a replica needs before it may serve them.
+                    case FULL, DELTAS, CHECKPOINT, REWRITE ->
+                        States.minPosition(push).get(partition) <= erasure;
+                });
     }
 
     /** A prefix's screen is its hash, by which the lists' directories find its keys. A single key's screen finds none. */
