@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The moment up to which a push's data reflects the world. Streamed writes from then on win over it. */
 public final class AsOf {
@@ -38,8 +39,21 @@ public final class AsOf {
 
     private final BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request;
 
+    private final @Nullable Instant namedTime;
+
     private AsOf(BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
+        this(null, request);
+    }
+
+    private AsOf(@Nullable Instant namedTime, BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
+        this.namedTime = namedTime;
         this.request = request;
+    }
+
+    /** Null unless it was given as a time. */
+    @Nullable
+    Instant namedTime() {
+        return namedTime;
     }
 
     private static AsOf fixed(BeginPush.Builder request) {
@@ -49,7 +63,7 @@ public final class AsOf {
 
     /** The data's own time, such as the midnight up to which a nightly job has read. Most pushes want this. */
     public static AsOf time(Instant time) {
-        return fixed(at(time));
+        return new AsOf(time, fixed(at(time)).request);
     }
 
     /** For the rows of an export. Its time gives no cut, so a dataset that has taken streamed writes refuses the push. */
@@ -81,7 +95,7 @@ public final class AsOf {
 
     /** The same moment, for the rows of an export, which says by itself which events they have. */
     public AsOf withEventsOf(Exported exported) {
-        return new AsOf((client, dataset) -> {
+        return new AsOf(namedTime, (client, dataset) -> {
             requireEventTimes(exported, client, dataset);
             return request(client, dataset)
                     .thenCombine(
@@ -214,9 +228,11 @@ public final class AsOf {
     /** The same moment, with those confirmations that the controllers need as the push begins. The seal takes all others. */
     public AsOf confirming(Confirmed confirmed) {
         List<String> states = confirmed.states(Check.CLOSE_ADDITIONS).sorted().toList();
-        return new AsOf((client, dataset) -> request(client, dataset)
-                .thenApply(
-                        begin -> begin.toBuilder().addAllCloseAdditions(states).build()));
+        return new AsOf(
+                namedTime,
+                (client, dataset) -> request(client, dataset)
+                        .thenApply(begin ->
+                                begin.toBuilder().addAllCloseAdditions(states).build()));
     }
 
     /** Reads the text of a cut, or an ISO-8601 time with its offset. */

@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.FilledCells;
+import dev.tarn.records.Schemas;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
@@ -17,20 +18,21 @@ public final class CellCounter {
     private static final int EXACT_ROWS = 4096;
     private static final int SAMPLE_ONE_IN = 64;
 
-    /** The rows of a task, and how many fill each field, by its position in the push's newest schema. */
-    public record Counts(long rows, List<Long> filled) implements Serializable {
-        static final Counts NONE = new Counts(0, List.of());
+    /** The rows of a task, and how many fill each field, by its position in that schema. */
+    public record Counts(int schemaId, long rows, List<Long> filled) implements Serializable {
+        static final Counts NONE = new Counts(0, 0, List.of());
     }
 
     private final @Nullable FilledCells cells;
+    private final int schemaId;
     private volatile boolean sampling;
     private long rows;
 
     /** @param planned the dataset with the schemas that the push adds, or null to count nothing */
     CellCounter(@Nullable Dataset planned) {
-        cells = planned == null
-                ? null
-                : new FilledCells(DatasetCodec.of(planned).schemas());
+        Schemas schemas = planned == null ? null : DatasetCodec.of(planned).schemas();
+        schemaId = schemas == null ? 0 : schemas.currentId();
+        cells = schemas == null || schemaId == 0 ? null : new FilledCells(schemas);
     }
 
     void add(byte[] key, byte[] value) {
@@ -41,8 +43,7 @@ public final class CellCounter {
         // A task of Spark has the keys of a few partitions, so the hash is mixed again.
         if (weight == 1 || ((KeyHash.of(key) * 0x9E3779B97F4A7C15L) >>> 32) % weight == 0) {
             synchronized (this) {
-                cells.add(value, weight);
-                rows += weight;
+                rows += cells.add(value, weight) ? weight : 0;
                 if (rows == EXACT_ROWS) {
                     sampling = true;
                 }
@@ -53,6 +54,7 @@ public final class CellCounter {
     synchronized Counts counts() {
         return cells == null
                 ? Counts.NONE
-                : new Counts(rows, Arrays.stream(cells.counts()).boxed().toList());
+                : new Counts(
+                        schemaId, rows, Arrays.stream(cells.counts()).boxed().toList());
     }
 }

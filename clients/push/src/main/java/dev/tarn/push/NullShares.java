@@ -32,14 +32,14 @@ final class NullShares {
     private final long rows;
     private final long[] filled;
 
-    /** Each count is of a task whose target had these schemas. */
     NullShares(Schemas planned, Collection<CellCounter.Counts> tasks) {
         this.planned = planned;
         rows = tasks.stream().mapToLong(CellCounter.Counts::rows).sum();
         filled = new long[rows == 0 ? 0 : planned.newestValue().getFields().size()];
         for (CellCounter.Counts task : tasks) {
-            for (int i = 0; i < Math.min(filled.length, task.filled().size()); i++) {
-                filled[i] += task.filled().get(i);
+            if (task.rows() > 0) {
+                long[] moved = FilledCells.inNewest(planned, task.schemaId(), Longs.toArray(task.filled()));
+                Arrays.setAll(filled, i -> filled[i] + moved[i]);
             }
         }
     }
@@ -51,7 +51,7 @@ final class NullShares {
                 : Arrays.stream(filled).mapToObj(this::percent).toList();
     }
 
-    /** @param lacked the columns that the input doesn't have at all, which have a check of their own */
+    /** @param lacked the columns whose lack has passed a check of its own */
     void requireLikeServed(Dataset dataset, Set<String> lacked) {
         Manifest served = States.pushBeneath(
                         dataset, States.currentVersion(dataset).getPushId())

@@ -15,7 +15,8 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the checks of a push of rows, in one order for files and Spark. The constructor and {@link #commit} block.
+ * Runs the checks of a push whose inputs bring schemas, in one order for files and Spark. The constructor and {@link #commit} block.
+ * The checks themselves are {@link PushJob}'s, whose seal makes those of the rows for every pusher.
  *
  * <ol>
  *   <li>The constructor checks what the input's schemas show: their types, the label, and lacking or removed columns.
@@ -33,7 +34,7 @@ public final class PushChecks {
     private final Map<Schema, String> declared;
     private final PushColumns columns;
     private final @Nullable DeleteFlag flag;
-    private List<String> inNoRow = List.of();
+    private @Nullable List<String> inNoRow;
     private List<String> withinNulls = List.of();
 
     /**
@@ -53,6 +54,7 @@ public final class PushChecks {
         boolean member = !dataset.getGroup().isEmpty() && !job.target().patch();
         options = PushJob.Option.of(PushJob.Option.of(asked), new PushJob.Option(member, Confirmed.NONE));
         confirmed = job.confirmed(options);
+        job.requireCountIfDue(confirmed);
         DeleteFlag hiding = deleteIf == null ? null : new DeleteFlag(dataset, deleteIf, declared);
         schemas = new SchemaPlan(dataset, hiding == null ? inputs : hiding.hideIn(inputs));
         this.declared = hiding == null ? declared : hiding.hideIn(declared);
@@ -62,7 +64,6 @@ public final class PushChecks {
             schemas.requireShown();
         }
         flag = deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, declared);
-        job.countCells(schemas.dataset());
     }
 
     /** The dataset with the schemas that the push adds. */
@@ -89,7 +90,7 @@ public final class PushChecks {
         return flag;
     }
 
-    /** Call it once the rows are read. See {@link PushColumns#checkJson}. */
+    /** Call it once the rows are read, if some are JSON. See {@link PushColumns#checkJson}. */
     public void noteJson(List<String> inNoRow, List<String> withinNulls) {
         this.inNoRow = inNoRow;
         this.withinNulls = withinNulls;
@@ -108,12 +109,12 @@ public final class PushChecks {
             }
             columns.check(declared, mayLack);
         }
-        columns.checkJson(inNoRow, withinNulls, mayLack);
-        job.checkKeyCount(results, options);
-        if (!confirmed.has(Check.NULL_SHARE)) {
-            columns.checkNulls(results);
+        if (inNoRow != null) {
+            columns.checkJson(inNoRow, withinNulls, mayLack);
         }
+        PushJob.Option toSeal = new PushJob.Option(options.hold(), mayLack);
+        job.checkKeyCount(results, toSeal);
         schemas.register(job.admin(), job);
-        return job.commit(results, options);
+        return job.commit(results, toSeal);
     }
 }

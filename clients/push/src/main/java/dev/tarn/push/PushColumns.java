@@ -24,14 +24,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
 /**
  * Keeps a push from serving nulls in place of a column that its job has lost or misspelt.
  *
  * <p>A column is served if the current version's push or one of its patches had it. Each manifest lists the columns that its push lacked, so
- * a column that was dropped with a confirmation holds up no later push, unless the stream has filled it since.
+ * a column that was dropped with a confirmation holds up no later push, unless the stream has filled it since. A column
+ * that only some files lacked, as a table's oldest do, is served. Some files of the next push may lack it too, but not all.
  */
 public final class PushColumns {
     /** Beyond this, the next push that lacks them needs a confirmation again. */
@@ -40,7 +43,15 @@ public final class PushColumns {
     private final Dataset before;
     private final Schemas known;
     private final Schemas planned;
-    private final Set<String> lacked = new TreeSet<>();
+    /** What each input lacks. All rows of JSON are one input. */
+    private final List<Set<String>> lackedByEach = new ArrayList<>();
+    /** The same among the columns that the dataset had before the push. */
+    private final List<Set<String>> knownLackedByEach = new ArrayList<>();
+    /** Served columns whose lack was confirmed. */
+    private final Set<String> givenUp = new TreeSet<>();
+
+    private final Set<String> unservedInExport = new TreeSet<>();
+    private final Set<String> handedOn = new TreeSet<>();
     private Manifest inputSigns = Manifest.getDefaultInstance();
     private final Consumer<List<String>> requireUnstreamed;
     /** Those that have passed that check, which reads the log. */
@@ -62,6 +73,7 @@ public final class PushColumns {
         // One confirmation covers all inputs, so the refusal names every column that any of them lacks.
         Map<Schema, List<String>> lacks =
                 Maps.filterValues(Maps.toMap(inputs.keySet(), this::add), served -> !served.isEmpty());
+        lacks.values().forEach(givenUp::addAll);
         if (!lacks.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
             Schema first = lacks.keySet().iterator().next();
             List<String> all =
@@ -84,15 +96,32 @@ public final class PushColumns {
      * @param withinNulls the fields of records that were null in every row. They stay served, or not, as they were
      */
     public void checkJson(List<String> inNoRow, List<String> withinNulls, Confirmed confirmed) {
-        lacked.addAll(inNoRow);
-        lacked.addAll(Sets.difference(Set.copyOf(withinNulls), Set.copyOf(served(withinNulls, false))));
-        List<String> served = served(inNoRow, false);
+        Set<String> lacked = new TreeSet<>(inNoRow);
+        lacked.addAll(Sets.difference(
+                Set.copyOf(withinNulls), Set.copyOf(served(withinNulls, false, ColumnPaths::lackedBy))));
+        lackedByEach.add(lacked);
+        knownLackedByEach.add(Set.copyOf(inNoRow));
+        List<String> served = served(inNoRow, false, ColumnPaths::lackedInPartBy);
+        givenUp.addAll(served);
         if (!served.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
             throw refusal("Every row of JSON", served, List.of());
         }
         if (!confirmed.has(Check.STREAMED_COLUMN)) {
             checkStream(inNoRow);
         }
+    }
+
+    /** Refuses a push in which no input has a served column. Call it once all inputs are checked. */
+    void checkTogether(Confirmed confirmed) {
+        List<String> served = served(ColumnPaths.inAll(knownLackedByEach), false, ColumnPaths::lackedBy);
+        if (!served.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
+            throw refusal("All of the input", served, List.of());
+        }
+    }
+
+    private List<String> lacked() {
+        return Stream.concat(ColumnPaths.inAll(lackedByEach).stream(), unservedInExport.stream())
+                .toList();
     }
 
     private void checkStream(List<String> paths) {
@@ -117,13 +146,17 @@ public final class PushColumns {
         if (planned.currentId() == 0) {
             return List.of();
         }
-        lacked.addAll(lacking(planned.newestValue(), input));
-        return known.currentId() == 0
-                ? List.of()
-                : served(lacking(known.newestValue(), input), !added(input).isEmpty());
+        lackedByEach.add(new TreeSet<>(lacking(planned.newestValue(), input)));
+        if (known.currentId() == 0) {
+            return List.of();
+        }
+        List<String> lacked = lacking(known.newestValue(), input);
+        knownLackedByEach.add(new TreeSet<>(lacked));
+        return served(lacked, !added(input).isEmpty(), ColumnPaths::lackedInPartBy);
     }
 
-    private List<String> served(List<String> paths, boolean hasNewColumns) {
+    private List<String> served(
+            List<String> paths, boolean hasNewColumns, BiFunction<Manifest, Schemas, Set<String>> lackedBy) {
         if (paths.isEmpty()) {
             return paths;
         }
@@ -133,8 +166,11 @@ public final class PushColumns {
         if (States.pushBeneath(before, current.getPushId()).isPresent() || before.getStreamed() || hasNewColumns) {
             pushes.add(current.getPushId());
         }
-        List<Set<String>> lacked =
-                pushes.stream().map(push -> unserved(before, push)).toList();
+        List<Set<String>> lacked = pushes.stream()
+                .map(push -> States.pushBeneath(before, push)
+                        .map(beneath -> lackedBy.apply(beneath.getManifest(), known))
+                        .orElse(Set.of()))
+                .toList();
         return paths.stream()
                 .filter(path -> lacked.stream().anyMatch(unserved -> !isWithin(path, unserved)))
                 .toList();
@@ -150,7 +186,15 @@ public final class PushColumns {
 
     /** For an export, which has every column, though these are empty and its version's push lacked them. */
     public void leaveUnserved(List<String> paths) {
-        lacked.addAll(paths);
+        unservedInExport.addAll(paths);
+    }
+
+    /** For a backup, which stands in for the served push when the next is compared with it. */
+    public void keepPartlyLacked() {
+        if (known.currentId() != 0) {
+            States.pushBeneath(before, States.currentVersion(before).getPushId())
+                    .ifPresent(served -> handedOn.addAll(ColumnPaths.lackedInPartBy(served.getManifest(), known)));
+        }
     }
 
     /** What else the manifest should say of the input, for the next push to compare its own with. */
@@ -159,7 +203,7 @@ public final class PushColumns {
     }
 
     void checkNulls(Collection<TaskResult> results) {
-        shares(results).requireLikeServed(before, lacked);
+        shares(results).requireLikeServed(before, Sets.union(givenUp, Set.copyOf(lacked())));
     }
 
     private NullShares shares(Collection<TaskResult> results) {
@@ -167,7 +211,12 @@ public final class PushColumns {
     }
 
     Manifest describe(Manifest manifest, Collection<TaskResult> results) {
+        Set<String> lacked = new TreeSet<>(lacked());
+        Set<String> inPart = new TreeSet<>(handedOn);
+        lackedByEach.forEach(inPart::addAll);
+        inPart.removeAll(lacked);
         return manifest.toBuilder()
+                .addAllPartlyLackedColumns(inPart.stream().limit(MAX_LISTED).toList())
                 .mergeFrom(inputSigns)
                 .setSchemaId(planned.currentId())
                 .addAllFilledPercents(shares(results).percents())

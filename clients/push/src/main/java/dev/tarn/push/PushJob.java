@@ -30,6 +30,7 @@ import dev.tarn.protocol.rules.Groups;
 import dev.tarn.protocol.rules.JobRuns;
 import dev.tarn.protocol.rules.PushSchemas;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
  * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #checkColumns} and
  * {@link #checkKeyCount} blocks, and any thread may call.
+ *
+ * <p>The seal checks the rows of every pusher: their number, their columns and their nulls. A pusher adds what only it knows of its
+ * input, by {@link #expectRows}, {@link #checkWritten} and {@link #checkColumns}.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
  */
@@ -92,6 +97,7 @@ public final class PushJob {
     private final Set<Long> inherits = new ConcurrentSkipListSet<>();
     private volatile Supplier<Map<Long, Long>> knownErasures = Map::of;
 
+    private volatile @Nullable Instant namedTime;
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
@@ -102,6 +108,15 @@ public final class PushJob {
     private volatile boolean writing = true;
     private volatile @Nullable PushColumns columns;
     private volatile ExpectedRows expected = ExpectedRows.ANY;
+    private volatile Count count = Count.NONE;
+    private final CountedJobs countedJobs;
+
+    /** What shows that the input has its end. */
+    private enum Count {
+        NONE,
+        OF_THE_JOB,
+        OF_A_BACKUP
+    }
 
     private PushJob(TarnClient client, Dataset dataset, long pushId, ErasedKeys erased) {
         this.client = client;
@@ -117,6 +132,8 @@ public final class PushJob {
                 patch && dataset.getSpec().getKeyColumnsCount() > 0,
                 erased,
                 null);
+        countedJobs = new CountedJobs(dataset, patch);
+        countCells(dataset);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
     }
@@ -151,7 +168,10 @@ public final class PushJob {
                                         .setOmitsThrough(0)
                                         .build()))
                 .thenCompose(begun -> start(client, begun, pushId))
-                .thenCompose(PushJob::withClockChecked);
+                .thenCompose(job -> {
+                    job.namedTime = asOf.namedTime();
+                    return job.withClockChecked();
+                });
     }
 
     private static BeginPush harmless(BeginPush request, Dataset dataset, PushOptions options) {
@@ -270,7 +290,9 @@ public final class PushJob {
 
     /** Starts an attempt at a task in this process, which buffers up to about {@code bufferBytes}. */
     public TaskWriter newTask(long bufferBytes) {
-        return new TaskWriter(sender, target, admin.newId(), bufferBytes);
+        // A program may register a schema after the push has begun.
+        PushTarget counting = columns == null && target.counted() != null ? target.counting(newest()) : target;
+        return new TaskWriter(sender, counting, admin.newId(), bufferBytes);
     }
 
     /** Begins the layer with what a backup has beyond rows. It needs the admin right. Seal it before this push. */
@@ -286,6 +308,7 @@ public final class PushJob {
                                 .build())
                 .thenApply(begun -> {
                     PushJob job = new PushJob(client, begun, id, target.erased());
+                    job.noteBackup();
                     deltas = job;
                     job.keepAlive();
                     return job;
@@ -319,18 +342,53 @@ public final class PushJob {
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, confirmed);
         columns = checked;
+        countCells(plan.dataset());
         return checked;
     }
 
     /** Has the tasks of a full push of records count their nulls. Call it before any task. */
-    void countCells(Dataset planned) {
-        if (!target.patch() && planned.getSchemasCount() > 0) {
+    private void countCells(Dataset planned) {
+        boolean isLayer =
+                States.push(dataset, target.pushId()).filter(Push::hasOver).isPresent();
+        if (!target.patch() && !isLayer && planned.getSpec().getKeyColumnsCount() > 0) {
             target = target.counting(Dataset.newBuilder()
                     .setId(planned.getId())
                     .setSpec(planned.getSpec())
                     .addAllSchemas(planned.getSchemasList())
                     .addAllUnshownSchemas(planned.getUnshownSchemasList())
                     .build());
+        }
+    }
+
+    private Dataset newest() {
+        return States.dataset(admin.state(), target.datasetId()).orElse(dataset);
+    }
+
+    /**
+     * Throws if the push names a later time than its input can be complete up to. Rows that are read from a live source after {@link
+     * #begin} need no such check, and neither does a push as of a cut.
+     *
+     * @param written when each file of the input was written
+     */
+    public void checkWritten(Stream<Instant> written, Option... options) {
+        if (namedTime != null) {
+            checkWritten(namedTime, written, options);
+        }
+    }
+
+    /** The same for an export of a batch, whose own time contradicts even a cut. */
+    @Internal
+    public void checkBatchTime(Instant batch, Option... options) {
+        checkWritten(
+                Instant.ofEpochMilli(
+                        States.push(dataset, target.pushId()).orElseThrow().getAsOfMs()),
+                Stream.of(batch),
+                options);
+    }
+
+    private void checkWritten(Instant asOf, Stream<Instant> written, Option... options) {
+        if (!confirmed(options).has(Check.HIDDEN_WRITES)) {
+            HiddenWrites.require(dataset, States.push(dataset, target.pushId()).orElseThrow(), asOf, written);
         }
     }
 
@@ -343,16 +401,66 @@ public final class PushJob {
         keysWithoutRows = keys;
     }
 
-    /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
+    /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. Later pushes must then give a count too. */
     public void expectRows(long rows) {
         expected = ExpectedRows.exactly(rows);
+        count = Count.OF_THE_JOB;
     }
 
-    /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
+    /** For a caller that compares the job's count with the rows that it reads, of which it may put fewer. */
+    @Internal
+    public void noteCounted() {
+        count = Count.OF_THE_JOB;
+    }
+
+    /** A backup's own end shows that it is whole. */
+    @Internal
+    public void noteBackup() {
+        count = Count.OF_A_BACKUP;
+    }
+
+    void requireCountIfDue(Confirmed confirmed) {
+        if (count == Count.NONE && !confirmed.has(Check.NO_COUNT)) {
+            countedJobs.requireNoneDue();
+        }
+    }
+
+    /** Those that {@link #checkColumns} has checked, or else those of a program that encodes its own rows. */
+    private synchronized @Nullable PushColumns columns() {
+        if (columns == null && target.counted() != null && newest().getSchemasCount() > 0) {
+            columns = new PushColumns(dataset, newest(), paths -> {});
+        }
+        return columns;
+    }
+
+    private void checkRows(Manifest manifest, Collection<TaskResult> results, Confirmed confirmed) {
+        expected.check(States.keys(manifest) + TaskResult.erasedRows(results));
+        requireCountIfDue(confirmed);
+        PushColumns checked = columns();
+        if (checked != null) {
+            checked.checkTogether(confirmed);
+            if (!confirmed.has(Check.NULL_SHARE)) {
+                checked.checkNulls(results);
+            }
+        }
+    }
+
+    /** The manifest with what the next push is held to. */
+    private Manifest describe(Manifest manifest, Collection<TaskResult> results) {
+        Manifest.Counted counted =
+                count == Count.OF_A_BACKUP ? countedJobs.unchanged() : countedJobs.after(count == Count.OF_THE_JOB);
+        Manifest whole = counted.getChanges() == 0
+                ? manifest
+                : manifest.toBuilder().setCounted(counted).build();
+        PushColumns checked = columns();
+        return checked == null ? whole : checked.describe(whole, results);
+    }
+
+    /** Throws if the seal would be refused for its rows. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         Manifest manifest = TaskResult.manifest(target, results);
-        expected.check(States.keys(manifest) + TaskResult.erasedRows(results));
         Confirmed confirmed = confirmed(results, options);
+        checkRows(manifest, results, confirmed);
         States.checkKeyCount(
                 States.requireDataset(admin.state(), name(), target.datasetId()),
                 States.push(dataset, target.pushId()).orElseThrow(),
@@ -400,21 +508,19 @@ public final class PushJob {
         Manifest manifest = TaskResult.manifest(target, results).toBuilder()
                 .setDoubtfulKeys(doubtfulKeys)
                 .build();
-        PushColumns checked = columns;
         Confirmed confirmed = confirmed(results, options);
         SealPush seal = confirmed
                 .addTo(SealPush.newBuilder())
                 .setPushId(target.pushId())
-                .setManifest(checked == null ? manifest : checked.describe(manifest, results))
+                .setManifest(describe(manifest, results))
                 .setAddedKeys(keysWithoutRows)
                 .addAllInherits(inherits)
                 .putAllOmitsOf(knownErasures.get())
                 .setKeySketch(TaskResult.keys(results).toBytes())
                 .setHold(Option.of(options).hold)
                 .build();
-        CompletableFuture<Void> counted = CompletableFuture.completedFuture(
-                        States.keys(manifest) + TaskResult.erasedRows(results))
-                .thenAccept(expected::check)
+        CompletableFuture<Void> counted = CompletableFuture.completedFuture(manifest)
+                .thenAccept(rows -> checkRows(rows, results, confirmed))
                 .thenCompose(unused -> checkStreamedKeys(seal.getManifest(), confirmed));
         return counted.thenCompose(unused ->
                         deltas == null ? carryDeletes(seal) : carryDeletes(seal).thenCompose(this::pastAHeartbeat))

@@ -32,8 +32,9 @@ public final class Sample implements Serializable {
     private final ArrayList<byte @Nullable []> keys = new ArrayList<>();
 
     private int bytes;
+    private int keyBytes;
 
-    /** Of values that were added, and then {@linkplain #thinned left out}. */
+    /** Of rows that were added, and then {@linkplain #thinned left out}. */
     private long droppedBytes;
 
     /** In a dataset with erasures the value is not used, since it may be an erased key's. */
@@ -48,6 +49,7 @@ public final class Sample implements Serializable {
             byte[] start = Arrays.copyOf(value, Math.min(value.length, BYTES_OF_A_VALUE));
             values.add(start);
             bytes += start.length;
+            keyBytes += key == null ? 0 : key.length;
         }
         return !isFull();
     }
@@ -58,7 +60,7 @@ public final class Sample implements Serializable {
             add(other.keys.get(i), other.values.get(i));
         }
         droppedBytes += other.droppedBytes;
-        return !isFull() && bytes + droppedBytes < MAX_BYTES;
+        return !isFull() && seenBytes() < MAX_BYTES;
     }
 
     /** Its first values, which take about so much with their keys when serialized. It still tells how large the push is. */
@@ -72,17 +74,26 @@ public final class Sample implements Serializable {
                 thin.add(key, values.get(i));
             }
         }
-        thin.droppedBytes = droppedBytes + bytes - thin.bytes;
+        thin.droppedBytes = seenBytes() - thin.seenBytes();
         return thin;
     }
 
     private boolean isFull() {
-        return bytes >= MAX_BYTES || values.size() >= MAX_VALUES;
+        return bytes + keyBytes >= MAX_BYTES || values.size() >= MAX_VALUES;
+    }
+
+    private long seenBytes() {
+        return bytes + keyBytes + droppedBytes;
+    }
+
+    /** Whether the values so far are large enough for compression to pay, so that more of them are worth fetching. */
+    public synchronized boolean hasLargeValues() {
+        return !values.isEmpty() && bytes / values.size() >= PAYING_VALUE_BYTES;
     }
 
     /** See {@link Compression#WHERE_IT_PAYS}. Some of the values stand in for a dictionary, since training takes a second. */
     synchronized boolean pays() {
-        if (bytes + droppedBytes < MAX_BYTES || values.isEmpty() || bytes / values.size() < PAYING_VALUE_BYTES) {
+        if (seenBytes() < MAX_BYTES || !hasLargeValues()) {
             return false;
         }
         ByteString earlier = ByteString.copyFrom(new byte[1]);

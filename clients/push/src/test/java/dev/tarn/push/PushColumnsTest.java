@@ -49,6 +49,19 @@ class PushColumnsTest {
     }
 
     @Test
+    void aColumnThatSomeRowsOfAnEarlierReleasesPushFilledIsServed() {
+        register(row("id", "n", "score"));
+        serve(Manifest.newBuilder()
+                .setSchemaId(1)
+                .addLackedColumns("score")
+                .addAllFilledPercents(List.of(100, 99))
+                .build());
+        PushColumns columns = new PushColumns(dataset, dataset, paths -> {});
+        columns.check(Map.of(row("id", "n"), "night"), Confirmed.NONE);
+        assertThatThrownBy(() -> columns.checkTogether(Confirmed.NONE)).hasMessageContaining("lacks column 'score'");
+    }
+
+    @Test
     void looksInsideListsOfRecords() {
         push(withItems("a", "b"), false);
         assertThatThrownBy(() -> push(withItems("a"), false)).hasMessageContaining("'items.b'");

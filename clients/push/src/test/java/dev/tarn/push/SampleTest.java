@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +36,15 @@ class SampleTest {
         Sample gathered = new Sample();
         gathered.addAll(sample.thinned(896 << 10));
         assertThat(gathered.pays()).as("from a task of Spark").isEqualTo(pays);
+    }
+
+    @Test
+    void longKeysFillItToo() {
+        Sample sample = new Sample();
+        int rows = 1;
+        while (sample.add(new byte[1024], new byte[8])) {
+            rows++;
+        }
+        assertThat(rows).isLessThan(8 << 10);
     }
 }

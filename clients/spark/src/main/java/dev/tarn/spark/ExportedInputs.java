@@ -9,45 +9,21 @@ import dev.tarn.push.SuspectKeys;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
-import org.apache.hadoop.mapred.FileSplit;
-import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
-import org.apache.spark.Partition;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
-import org.apache.spark.rdd.HadoopPartition;
-import org.apache.spark.rdd.HadoopRDD;
-import org.apache.spark.rdd.NewHadoopPartition;
-import org.apache.spark.rdd.NewHadoopRDD;
-import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.ExternalRDD;
-import org.apache.spark.sql.execution.FileRelation;
-import org.apache.spark.sql.execution.LogicalRDD;
-import org.apache.spark.sql.execution.datasources.FilePartition;
-import org.apache.spark.sql.execution.datasources.FileScanRDD;
-import org.apache.spark.sql.execution.datasources.LogicalRelation;
-import org.apache.spark.sql.execution.datasources.PartitionedFile;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
-import org.apache.spark.sql.execution.datasources.v2.FileTable;
 import org.slf4j.LoggerFactory;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** Stops a job that has read Tarn's exports from bringing back keys that were erased since. */
 final class ExportedInputs {
@@ -75,14 +51,7 @@ final class ExportedInputs {
     static List<Exported> of(Dataset<Row> rows) {
         Configuration hadoop = rows.sparkSession().sessionState().newHadoopConf();
         CompressionCodecFactory codecs = new CompressionCodecFactory(hadoop);
-        return Stream.concat(
-                        Arrays.stream(rows.inputFiles()),
-                        files(rows.queryExecution().analyzed()))
-                .distinct()
-                .toList()
-                .stream()
-                .parallel()
-                .map(file -> new Path(URI.create(file)))
+        return ReadFiles.of(rows).parallelStream()
                 .filter(path -> NAME.matcher(path.getName()).matches())
                 .flatMap(path -> mark(path, hadoop, codecs).stream())
                 .toList();
@@ -96,53 +65,6 @@ final class ExportedInputs {
                     .take(1)
                     .forEach(entry -> erasures.requireUnsuspected(RowEncoder.key(entry)));
         }
-    }
-
-    /** Spark's own list lacks the files beneath a cached data frame. */
-    private static Stream<String> files(LogicalPlan plan) {
-        return CollectionConverters.asJava(plan.collectLeaves()).stream().flatMap(leaf -> {
-            if (leaf instanceof LogicalRelation table && table.relation() instanceof FileRelation read) {
-                return Arrays.stream(read.inputFiles());
-            }
-            if (leaf instanceof LogicalRDD converted) {
-                return files(converted.rdd(), new HashSet<>());
-            }
-            if (leaf instanceof ExternalRDD<?> converted) {
-                return files(converted.rdd(), new HashSet<>());
-            }
-            return leaf instanceof DataSourceV2Relation source && source.table() instanceof FileTable read
-                    ? Arrays.stream(read.fileIndex().inputFiles())
-                    : Stream.empty();
-        });
-    }
-
-    /** A checkpoint has given up its lineage, and so has no files. */
-    private static Stream<String> files(RDD<?> rdd, Set<Integer> seen) {
-        if (!seen.add(rdd.id())) {
-            return Stream.empty();
-        }
-        if (rdd instanceof FileScanRDD || rdd instanceof HadoopRDD || rdd instanceof NewHadoopRDD) {
-            return Arrays.stream(rdd.partitions()).flatMap(ExportedInputs::files);
-        }
-        return CollectionConverters.asJava(rdd.dependencies()).stream().flatMap(parent -> files(parent.rdd(), seen));
-    }
-
-    private static Stream<String> files(Partition partition) {
-        if (partition instanceof FilePartition read) {
-            return Arrays.stream(read.files()).map(PartitionedFile::urlEncodedPath);
-        }
-        Object split = partition instanceof HadoopPartition old
-                ? old.inputSplit().value()
-                : partition instanceof NewHadoopPartition recent
-                        ? recent.serializableHadoopSplit().value()
-                        : partition;
-        if (split instanceof CombineFileSplit whole) {
-            return Arrays.stream(whole.getPaths()).map(path -> path.toUri().toString());
-        }
-        Object file = split instanceof FileSplit old
-                ? old.getPath()
-                : split instanceof org.apache.hadoop.mapreduce.lib.input.FileSplit recent ? recent.getPath() : split;
-        return file instanceof Path path ? Stream.of(path.toUri().toString()) : Stream.empty();
     }
 
     private static Optional<Exported> mark(Path path, Configuration hadoop, CompressionCodecFactory codecs) {

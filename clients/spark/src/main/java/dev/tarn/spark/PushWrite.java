@@ -86,6 +86,7 @@ record PushWrite(WriteOptions options) implements V1Write {
             throw new TarnException(ErrorCode.INVALID, "No region named " + canary + " serves the dataset");
         }
         options.expectRows().ifPresent(push.job::expectRows);
+        push.job.checkWritten(ReadFiles.written(rows), sealOptions);
         Map<Schema, String> inputs = Map.of(columns, "The data frame");
         String deleteIf = options.deleteIf();
         if (deleteIf != null && !push.job.target().patch()) {
@@ -116,8 +117,7 @@ record PushWrite(WriteOptions options) implements V1Write {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             ExportedInputs.check(rows, entries, push, options.toSeal().confirmed());
             Compression when = options.compression();
-            await(push.job.compress(
-                    when, () -> sample(entries, when == Compression.ALWAYS ? Integer.MAX_VALUE : SAMPLING_TASKS)));
+            await(push.job.compress(when, () -> sample(entries, when)));
             KeyPlacement placement = push.job.target().placement();
             PartitionShuffle shuffle = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions());
             WriteTask task = new WriteTask(
@@ -126,32 +126,36 @@ record PushWrite(WriteOptions options) implements V1Write {
                     push.region,
                     push.job.target(),
                     shuffle.partitionsPerTask());
-            return retries.collect(shuffle.apply(rows.sparkSession(), entries, placement::partition)
-                    .mapPartitions(task));
+            return retries
+                    .collect(shuffle.apply(rows.sparkSession(), entries, placement::partition)
+                            .mapPartitions(task))
+                    .stream()
+                    .map(result -> Results.unpack(result, TaskResult.class))
+                    .toList();
         }
     }
 
-    /** Runs at most so many of the first tasks, each until it has enough. */
-    private static Sample sample(JavaRDD<Row> entries, int mostTasks) {
-        JavaRDD<Sample> samples = entries.mapPartitions(task -> {
+    /** Runs the first tasks, each until it has enough. It runs further ones only if the push may be compressed. */
+    private static Sample sample(JavaRDD<Row> entries, Compression when) {
+        JavaRDD<byte[]> samples = entries.mapPartitions(task -> {
             Sample sample = new Sample();
             boolean wantsMore = true;
             while (wantsMore && task.hasNext()) {
                 Row entry = task.next();
                 wantsMore = sample.add(RowEncoder.key(entry), RowEncoder.value(entry));
             }
-            return List.of(sample.thinned(SAMPLE_BYTES_OF_A_TASK)).iterator();
+            return List.<byte[]>of(Results.pack(sample.thinned(SAMPLE_BYTES_OF_A_TASK)))
+                    .iterator();
         });
         Sample all = new Sample();
         boolean wantsMore = true;
-        for (int first = 0;
-                wantsMore && first < Math.min(mostTasks, samples.getNumPartitions());
-                first += SAMPLING_TASKS) {
+        for (int first = 0; wantsMore && first < samples.getNumPartitions(); first += SAMPLING_TASKS) {
             int end = Math.min(first + SAMPLING_TASKS, samples.getNumPartitions());
-            for (List<Sample> one :
+            for (List<byte[]> one :
                     samples.collectPartitions(IntStream.range(first, end).toArray())) {
-                wantsMore = all.addAll(one.get(0));
+                wantsMore = all.addAll(Results.unpack(one.get(0), Sample.class));
             }
+            wantsMore &= when == Compression.ALWAYS || all.hasLargeValues();
         }
         return all;
     }

@@ -7,7 +7,6 @@ import dev.tarn.log.Log;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.PushTarget;
-import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import java.security.SecureRandom;
 import java.util.Collections;
@@ -24,12 +23,12 @@ import org.apache.spark.sql.Row;
  * @param partitions how many of the dataset's one task writes to
  */
 record WriteTask(ClusterConfig cluster, Members members, String region, PushTarget target, int partitions)
-        implements FlatMapFunction<Iterator<Row>, TaskResult> {
+        implements FlatMapFunction<Iterator<Row>, byte[]> {
     private static final long MEMORY_BYTES = 64 << 20;
     private static final SecureRandom ATTEMPTS = new SecureRandom();
 
     @Override
-    public Iterator<TaskResult> call(Iterator<Row> entries) {
+    public Iterator<byte[]> call(Iterator<Row> entries) {
         if (!entries.hasNext()) {
             return Collections.emptyIterator();
         }
@@ -37,7 +36,7 @@ record WriteTask(ClusterConfig cluster, Members members, String region, PushTarg
             log.useNodesOf(members);
             TaskWriter task = new TaskWriter(log, target, ATTEMPTS.nextLong(), MEMORY_BYTES, partitions);
             entries.forEachRemaining(entry -> task.put(RowEncoder.key(entry), RowEncoder.value(entry)));
-            return List.of(await(task.finish())).iterator();
+            return List.<byte[]>of(Results.pack(await(task.finish()))).iterator();
         }
     }
 }

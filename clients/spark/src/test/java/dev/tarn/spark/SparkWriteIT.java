@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -75,6 +76,8 @@ class SparkWriteIT {
         spark = SparkSession.builder()
                 .master("local[2,4]")
                 .config("spark.ui.enabled", false)
+                // It takes fewer classes than the default, which SparkExportsIT has.
+                .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
                 .config("spark.driver.host", "127.0.0.1")
                 .config("spark.sql.session.timeZone", "UTC")
                 .getOrCreate();
@@ -488,7 +491,11 @@ class SparkWriteIT {
         assertThatThrownBy(
                         () -> writer(night, "guarded").option("confirm", true).save())
                 .hasMessageContaining("must name its check");
-        writer(night, "guarded").option("confirm", "missing-column@1").save();
+        assertThatThrownBy(writer(night.selectExpr("*", "1L as trust"), "guarded")::save)
+                .hasMessageContaining("confirm=no-count@1");
+        writer(night, "guarded")
+                .option("confirm", "missing-column@1,no-count@1")
+                .save();
         Path trust = Files.writeString(dir.resolve("trust.csv"), "id,trust\n1,5\n");
         cluster.tarn("write", "guarded", trust.toString(), "--merge");
 
@@ -522,6 +529,27 @@ class SparkWriteIT {
 
         writer(old, "stale").option("asOf", cluster.cut("stale")).save();
         assertThat(export("stale")).containsExactly("{\"id\":1,\"n\":1}");
+    }
+
+    @Test
+    void refusesATimeThatIsLaterThanAllFilesThatTheJobReads() throws IOException {
+        create("stalled");
+        Path file = Files.writeString(dir.resolve("stalled.json"), "{\"id\":1,\"n\":1}\n");
+        Instant written = Instant.now().minusSeconds(7200);
+        Files.setLastModifiedTime(file, FileTime.from(written));
+        Dataset<Row> old = spark.read().json(file.toString());
+        String later = written.plusSeconds(3600).toString();
+
+        for (Dataset<Row> rows :
+                List.of(old, old.join(spark.range(5), "id"), spark.createDataFrame(old.rdd(), old.schema()))) {
+            assertThatThrownBy(writer(rows, "stalled").option("asOf", later)::save)
+                    .hasMessageContaining("confirm=hidden-writes@0");
+        }
+        writer(old, "stalled").option("asOf", written.toString()).save();
+        writer(old, "stalled")
+                .option("asOf", later)
+                .option("confirm", "hidden-writes@1")
+                .save();
     }
 
     @Test

@@ -23,6 +23,7 @@ public enum Check {
     EMPTY(Scope.VERSION),
     EMPTY_PATCH,
     KEY_COUNT(Scope.VERSION),
+    NO_COUNT(Scope.VERSION),
     NO_LABEL(Scope.VERSION),
     MISSING_COLUMN(Scope.VERSION),
     NULL_SHARE(Scope.VERSION),

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
 /** Tells which columns an input or a push lacks. A column at any depth is named by its path, with dots. */
@@ -18,15 +19,36 @@ public final class ColumnPaths {
         Set<String> lacked = new TreeSet<>();
         // The first release's manifests list nothing.
         if (push.getSchemaId() > 0) {
-            push.getLackedColumnsList().forEach(path -> lacked.add(respell(known.newestValue(), path)));
+            push.getLackedColumnsList().stream()
+                    .filter(path -> !isPartlyFilled(push, known, path))
+                    .forEach(path -> lacked.add(respell(known.newestValue(), path)));
             lacked.addAll(lacking(known.newestValue(), known.value(push.getSchemaId())));
         }
         return lacked;
     }
 
+    /** The columns that at least one file of a push lacked. */
+    public static Set<String> lackedInPartBy(Manifest push, Schemas known) {
+        Set<String> lacked = lackedBy(push, known);
+        Stream.concat(push.getLackedColumnsList().stream(), push.getPartlyLackedColumnsList().stream())
+                .forEach(path -> lacked.add(respell(known.newestValue(), path)));
+        return lacked;
+    }
+
+    /** Release 0.6.0 listed a column that any one file lacked. One that all lacked is null in every row, or has its default. */
+    private static boolean isPartlyFilled(Manifest push, Schemas known, String path) {
+        Schema.Field field = known.value(push.getSchemaId()).getField(path);
+        return field != null
+                && field.pos() < push.getFilledPercentsCount()
+                && push.getFilledPercents(field.pos()) % 100 != 0;
+    }
+
     public static List<String> lackedByAll(List<Manifest> pushes, Schemas known) {
-        List<Set<String>> each =
-                pushes.stream().map(push -> lackedBy(push, known)).toList();
+        return inAll(pushes.stream().map(push -> lackedBy(push, known)).toList());
+    }
+
+    /** The paths that each set has, or has a record around. */
+    public static List<String> inAll(List<Set<String>> each) {
         return each.stream()
                 .flatMap(Set::stream)
                 .distinct()

@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import dev.tarn.protocol.TarnException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,17 @@ public final class FilledCells {
         this.schemas = schemas;
     }
 
-    /** Counts a newly encoded value as so many rows. */
-    public void add(byte[] value, int rows) {
-        Cursor in = new Cursor(value);
+    /** Counts a value as so many rows. Returns false if it is of none of these schemas, as a program's own bytes may be. */
+    public boolean add(byte[] value, int rows) {
+        try {
+            count(new Cursor(value), rows);
+            return true;
+        } catch (TarnException unknown) {
+            return false;
+        }
+    }
+
+    private void count(Cursor in, int rows) {
         int id = in.readSchemaId();
         List<Schema.Field> fields = schemas.value(id).getFields();
         long[] counts = bySchema.computeIfAbsent(id, unused -> new long[fields.size()]);

@@ -34,6 +34,8 @@ public final class Input {
     private final UnnamedFields notInJson;
     private final List<InputSource<Row>> sources = new ArrayList<>();
     private final Map<Schema, String> schemas = new LinkedHashMap<>();
+    /** A schema that was widened for text has all of the dataset's columns, whichever the text has. */
+    private final Map<Schema, String> ofTypedFiles = new LinkedHashMap<>();
 
     /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */
     public Input(InputFiles files, Dataset dataset) {
@@ -63,6 +65,7 @@ public final class Input {
             } else {
                 Schema schema = declared.next();
                 schemas.putIfAbsent(schema, file.name());
+                ofTypedFiles.putIfAbsent(schema, file.name());
                 sources.add(file.records(schema, known).map(Row.Avro::new));
             }
         }
@@ -111,7 +114,7 @@ public final class Input {
 
     /** The columns of each file that declares them, which is all but JSON. Those of CSV have no types. */
     public Map<Schema, String> declaredColumns() {
-        Map<Schema, String> all = new LinkedHashMap<>(schemas);
+        Map<Schema, String> all = new LinkedHashMap<>(known.needSchema() ? schemas : ofTypedFiles);
         for (InputFile file : files.list()) {
             List<String> names = file.format() == Format.CSV ? file.csvColumns(known) : List.of();
             if (!names.isEmpty()) {
@@ -119,6 +122,11 @@ public final class Input {
             }
         }
         return all;
+    }
+
+    /** After {@link #read}: whether some row was JSON. */
+    public boolean hasJson() {
+        return notInJson.hadObject();
     }
 
     /** After {@link #read}: the paths of the dataset's fields that no row of JSON had, if the input has JSON. */

@@ -136,9 +136,14 @@ public final class InputFiles implements AutoCloseable {
         return all.hash().asLong();
     }
 
-    /** By when all files were written. */
+    /** By when all files were written. A fresh copy of an export is as old as the export says. */
     public Optional<Instant> written() {
-        return batchTime().or(this::modified);
+        Optional<Instant> exported = open(false)
+                .exported()
+                .filter(export -> export.getAsOfMs() > 0)
+                .map(export -> Instant.ofEpochMilli(export.getAsOfMs()));
+        return batchTime()
+                .or(() -> Stream.concat(exported.stream(), modified().stream()).min(Comparator.naturalOrder()));
     }
 
     /** The as-of time of the push whose rows the files have, if they are an export of only those. It opens the files. */

@@ -57,6 +57,10 @@ final class UnnamedFields {
         }
     }
 
+    boolean hadObject() {
+        return hadObject;
+    }
+
     /** With dots. A record that was only ever null lacks nothing. */
     Stream<String> paths() {
         return open.entrySet().stream()

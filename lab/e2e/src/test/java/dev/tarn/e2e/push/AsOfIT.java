@@ -1,6 +1,7 @@
 package dev.tarn.e2e.push;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.Cut;
@@ -10,6 +11,10 @@ import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.GatewayFixture;
 import dev.tarn.e2e.support.WrongClock;
 import dev.tarn.proto.Dataset;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
@@ -22,6 +27,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -180,6 +188,139 @@ class AsOfIT {
         }
     }
 
+    /** S1897. */
+    @Test
+    void oldFilesMayNameNoOtherTimeOfAVersion() throws IOException {
+        create("asof-borrowed");
+        String old = aged(row(1), 100);
+        push(row(0), hoursAgo(5));
+        assertThat(refusal(old, hoursAgo(5))).as("a full push").contains("hidden-writes@1");
+        push(row(2), "--patch", hoursAgo(2));
+        assertThat(refusal(old, "--patch", hoursAgo(2))).as("a patch's time").contains("hidden-writes@2");
+
+        String cut = cluster.cut(name);
+        push(row(3), "--as-of=" + cut);
+        assertThat(refusal(old, "--patch", "--as-of=" + Cut.parse(cut).time()))
+                .as("a cut's time")
+                .contains("hidden-writes@3");
+        assertThat(rows()).containsExactly("{'id':1,'n':3}");
+    }
+
+    /** S1898. */
+    @Test
+    void aFirstPushMayNotNameATimeAfterItsFilesEither() throws IOException {
+        create("asof-first");
+        String old = aged(row(1), 3);
+        assertThat(refusal(old, hoursAgo(1))).contains("hidden-writes@0");
+        push(old, hoursAgo(3));
+    }
+
+    @Test
+    void aFreshCopyOfAnExportIsAsOldAsTheExport() throws IOException {
+        create("asof-export");
+        push(row(1), hoursAgo(3));
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("export", name, backup);
+        cluster.tarn("write", name, row(2));
+        Instant later = Instant.now().plusSeconds(2);
+        Files.setLastModifiedTime(Path.of(backup), FileTime.from(later));
+
+        assertThat(refusal(backup, "--as-of=" + later)).contains("hidden-writes@1");
+        assertThat(rows()).containsExactly("{'id':1,'n':2}");
+    }
+
+    /** W662. */
+    @Test
+    void onceAJobHasGivenItsCountLaterPushesNeedOne() throws IOException {
+        create("asof-counted");
+        push(row(0), hoursAgo(9));
+        push(row(1), hoursAgo(8), "--expect-rows=1");
+        assertThat(refusal(row(2), hoursAgo(7))).contains("--expect-rows", "no-count@2");
+        push(row(2), "--patch", hoursAgo(7), Advice.flagIn(refusal(row(2), "--patch", hoursAgo(7))));
+        assertThat(refusal(row(3), hoursAgo(6))).as("after a patch without one").contains("no-count@");
+        push(row(3), hoursAgo(6), "--expect-rows=1");
+        push(row(4), "--patch", hoursAgo(5));
+
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("export", name, backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+        String cut = "--as-of=" + cluster.cut(name);
+        push(row(5), cut, Advice.flagIn(refusal(row(5), cut)));
+        push(row(6), cut);
+        assertThat(rows()).containsExactly("{'id':1,'n':6}");
+    }
+
+    /** W1899. */
+    @Test
+    void aColumnThatOneOldFileLacksIsStillChecked() throws IOException {
+        create("asof-old-file");
+        String old = Files.writeString(dir.resolve("old.csv"), "id,n\n-1,0\n").toString();
+        push(old, scores("id,n,score", ",1,5"));
+        push(old, scores("id,n,score", ",2,5"));
+
+        assertThat(refusal(old, scores("id,n,score", ",3,"))).contains("null-share@2");
+        assertThat(refusal(old, scores("id,n", ",3"))).contains("missing-column@2");
+        assertThat(refusal(old, scores("id,n,scores", ",3,5"))).contains("missing-column@2");
+        push(old, scores("id,n", ",3"), "--confirm=missing-column@2");
+        push(old, scores("id,n", ",4"));
+    }
+
+    /** W1899. */
+    @Test
+    void nullsAreCheckedAfterARestoreAndAfterAProgramsPush() throws IOException {
+        create("asof-nulls");
+        push(scores("id,score", ",5"));
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("export", name, backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+        String cut = cluster.cut(name);
+        assertThat(refusal(scores("id,score", ","), "--as-of=" + cut)).contains("null-share@2");
+
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            assertThatThrownBy(() -> commit(begin(client, AsOf.parse(cut)), Map.of()))
+                    .hasMessageContaining("null-share@2");
+            PushJob counted = begin(client, AsOf.parse(cut));
+            counted.expectRows(200);
+            commit(counted, Map.of("score", 6));
+            assertThatThrownBy(() -> commit(begin(client, AsOf.parse(cut)), Map.of("score", 7)))
+                    .hasMessageContaining("no-count@3");
+        }
+        assertThat(refusal(scores("id,score", ","), "--as-of=" + cut, "--expect-rows=200"))
+                .contains("null-share@3");
+    }
+
+    @Test
+    void aProgramChecksItsFilesTimesAsTheCommandDoes() {
+        create("asof-program");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            PushJob job = begin(client, AsOf.time(start.minusSeconds(60)));
+            job.checkWritten(Stream.of(start.minusSeconds(600), start));
+            assertThatThrownBy(() -> job.checkWritten(Stream.of(start.minusSeconds(600))))
+                    .hasMessageContaining("hidden-writes@0");
+            TarnClient.await(job.abort("The input is too old"));
+        }
+    }
+
+    private PushJob begin(TarnClient client, AsOf asOf) {
+        return TarnClient.await(PushJob.begin(client, name, asOf, 0));
+    }
+
+    private static void commit(PushJob job, Map<String, Object> row) {
+        DatasetCodec codec = DatasetCodec.of(job.dataset());
+        TaskWriter task = job.newTask(1 << 20);
+        for (long id = 0; id < 200; id++) {
+            task.put(codec.keys().fromJava(id), codec.values().fromJava(row));
+        }
+        TarnClient.await(job.commit(List.of(TarnClient.await(task.finish()))));
+    }
+
+    /** A table of 200 keys with the same cells. */
+    private String scores(String header, String cells) throws IOException {
+        String rows = IntStream.range(0, 200).mapToObj(id -> id + cells + "\n").collect(Collectors.joining());
+        return Files.writeString(dir.resolve("scores.csv"), header + "\n" + rows)
+                .toString();
+    }
+
     /** H1507. */
     @Test
     void anAdditionCloseToTheTimeIsConfirmedForThatNightAlone() throws Exception {
@@ -221,9 +362,10 @@ class AsOfIT {
         assertThat(refusal(night.toString())).contains("no _SUCCESS", "--expect-rows");
         assertThat(refusal(night.toString(), "--expect-rows=2")).contains("expects 2 rows");
         push(night.toString(), "--expect-rows=1", hoursAgo(2));
-        assertThat(refusal(night.toString(), "--patch", hoursAgo(1))).contains("no _SUCCESS");
+        assertThat(refusal(night.toString(), "--patch", hoursAgo(1), "--confirm=no-count@1"))
+                .contains("no _SUCCESS");
         Files.createFile(night.resolve("_SUCCESS"));
-        push(night.toString(), "--patch", hoursAgo(1));
+        push(night.toString(), "--patch", hoursAgo(1), "--confirm=no-count@1");
     }
 
     /** The limit W662: such input is byte for byte a smaller whole one. */

@@ -19,7 +19,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -45,8 +44,6 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -69,9 +66,6 @@ import org.jspecify.annotations.Nullable;
 public final class FilePush {
     private static final long NOTE_EVERY_S = 10;
     private static final long ABORT_WAIT_S = 5;
-
-    /** S3, and some file systems, keep only whole seconds. */
-    private static final Duration FILE_TIME_SLACK = Duration.ofSeconds(1);
 
     private final TarnClient client;
     private final Admin admin;
@@ -150,37 +144,14 @@ public final class FilePush {
         });
     }
 
-    /**
-     * Aborts a push whose time is later than its input, as the present time is. The served version's time hides nothing new, so a
-     * standing file of corrections may name the night that it corrects.
-     */
-    void checkTimeAgainst(IOSupplier<Optional<Instant>> written) throws IOException {
-        Dataset dataset = job.dataset();
-        Version served = States.currentVersion(dataset);
-        Push push = States.push(dataset, job.target().pushId()).orElseThrow();
-        long servedMs = Math.max(
-                Patches.floor(dataset, served, push.getPatch()).getAsOfMs(),
-                States.pushBeneath(dataset, served.getPushId())
-                        .map(Push::getBegunMs)
-                        .orElse(0L));
-        boolean mayHide = dataset.getStreamed()
-                || States.holdsStreamedWrites(dataset)
-                || dataset.getPushesList().stream().anyMatch(Push::getPatch);
-        if (!mayHide || push.getAsOfMs() <= servedMs) {
-            return;
-        }
-        Instant asOf = Instant.ofEpochMilli(push.getAsOfMs());
+    /** Aborts a push whose time is later than its files. */
+    void checkTime(InputFiles files, PushJob.Option options) throws IOException {
         abortingOnFailure(() -> {
-            Instant input = written.get().orElse(asOf);
-            if (input.plus(FILE_TIME_SLACK).isBefore(asOf)) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "The input dates from " + input + ", so it can't have the writes and patches up to " + asOf
-                                + " that the push would hide. Nothing was pushed. Give --as-of the time up to which the"
-                                + " job's input was complete. If nothing has changed since, or you mean to discard it, add "
-                                + Check.HIDDEN_WRITES.flag(job.servedAtStart()));
-            }
-            return input;
+            files.batchTime()
+                    .ifPresentOrElse(
+                            batch -> job.checkBatchTime(batch, options),
+                            () -> job.checkWritten(files.written().stream(), options));
+            return files;
         });
     }
 
@@ -231,6 +202,9 @@ public final class FilePush {
 
     private PushResult push(Input input, InputFiles files, Inheritance erasures, PushJob.Option... options)
             throws IOException {
+        if (!expected.equals(ExpectedRows.ANY)) {
+            job.noteCounted();
+        }
         PushChecks checks = new PushChecks(job, input.schemas(), input.declaredColumns(), deleteIf, options);
         PushColumns columns = checks.columns();
         DatasetCodec codec = checks.codec();
@@ -256,7 +230,9 @@ public final class FilePush {
         });
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
-        checks.noteJson(input.notInJson(), input.withinJsonNulls());
+        if (input.hasJson()) {
+            checks.noteJson(input.notInJson(), input.withinJsonNulls());
+        }
         CompletableFuture<PushResult> done = checks.commit(results);
         sealing = true;
         try {
@@ -268,6 +244,8 @@ public final class FilePush {
 
     private PushResult restore(BackupRows rows, InputFiles files, Inheritance erasures, PushJob.Option... options) {
         PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
+        job.noteBackup();
+        columns.keepPartlyLacked();
         columns.noteInput(InputEnds.served(job.dataset(), false));
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
         await(job.compress(compression, rows::sample));

@@ -9,7 +9,6 @@ import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.load.CsvFlags;
 import dev.tarn.cli.restore.BackupRows;
-import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
@@ -200,8 +199,7 @@ public final class PushCommand extends Subcommand {
         push.deleteIf(deleteIf);
         if (!confirm.checks().has(Check.HIDDEN_WRITES, job.servedAtStart())) {
             if (asOf != null) {
-                // A cut says that earlier writes are to go. Only an export that states its own time can contradict it.
-                push.checkTimeAgainst(Cut.isText(asOf.strip()) ? files::batchTime : files::written);
+                push.checkTime(files, new PushJob.Option(false, confirm.checks()));
             }
             push.checkLaterPatches(files);
         }
