@@ -49,6 +49,7 @@ public enum Check {
     UNREADABLE_AVRO(Scope.INCIDENT),
     EMPTY_ROWS,
     MOVED_KEYS,
+    CHANGED_KEYS,
     PASSED_GROWTH(Scope.INCIDENT),
     REGISTRY_RULES,
     UTC_TIMES,

@@ -221,6 +221,11 @@ public final class Times {
                 .longValueExact();
     }
 
+    /** As "timestamp-millis". Null unless the type is a date, a time or a duration. */
+    public static @Nullable String typeName(Schema schema) {
+        return Kind.of(schema).isTemporal() ? unit(schema) : null;
+    }
+
     /** The name of a time's logical type. */
     static String unit(Schema schema) {
         LogicalType known = schema.getLogicalType();

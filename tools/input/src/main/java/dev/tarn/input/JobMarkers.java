@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import org.apache.commons.io.file.PathUtils;
 
 /** What the marker files in one folder say about its data files: which count, and whether all are there. */
 final class JobMarkers {
@@ -82,6 +83,11 @@ final class JobMarkers {
         for (String name : names) {
             if (STAGING.matcher(name).matches() && !names.contains(SUCCESS)) {
                 throw refuse("has " + name + " and no " + SUCCESS + ": the job that writes it has not finished");
+            }
+            if (name.equals("_temporary") && !PathUtils.isEmpty(folder.resolve(name))) {
+                // A job that appends leaves the last one's marker in place, and may add its files task by task.
+                throw refuse("has " + name + ": a job that writes it has not finished, and its " + SUCCESS
+                        + " may be an earlier job's. If no job runs, and none has failed halfway, delete " + name);
             }
             Matcher checksums = PART_CHECKSUMS.matcher(name);
             if (checksums.matches()) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,10 @@ class UnfinishedFolderTest {
                     .hasMessageContaining("has not finished");
         }
 
+        write("_SUCCESS", "");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), days, null, null)).hasMessageContaining("an earlier job's");
+
+        PathUtils.deleteDirectory(dir.resolve("_temporary"));
         write("_SUCCESS", "{\"filenames\":[\"/night/day=3/part-00002.csv\"]}");
         assertThatThrownBy(() -> Loaded.from(keyedBy("id"), days, null, null)).hasMessageContaining("lacks part-00002");
         assertThat(Loaded.from(keyedBy("id"), days.getFirst()).rows())

@@ -1,59 +1,161 @@
 package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
+import dev.tarn.records.Names;
 import dev.tarn.records.Row;
+import dev.tarn.records.Typed;
+import dev.tarn.records.Types;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the row out of one of Debezium's change events, in JSON with or without Kafka Connect's schema, or in Avro. */
+/**
+ * Takes the row out of one of Debezium's change events, in JSON with or without Kafka Connect's schema, or in Avro.
+ *
+ * <p>PostgreSQL leaves a large value out of an update that doesn't touch it, unless the table has REPLICA IDENTITY FULL. Debezium then
+ * sends a placeholder for some types, and null for others. So only a whole old row proves that the new row is whole.
+ */
 final class ChangeEvents {
-    private ChangeEvents() {}
+    /** Moving one partition past the event would leave the others' older events to land on top of the push. */
+    static final String RELOAD =
+            "Stop all of the feed's processes, and note where each of the topic's partitions ends, as"
+                    + " kafka-get-offsets.sh prints it. Only then dump the table, push the dump as of `tarn cut`, and start the"
+                    + " feed with those offsets in --replay-from";
+
+    private static final String FULL_IDENTITY = "Give the table REPLICA IDENTITY FULL. " + RELOAD;
+    private static final String POSTGRESQL = "postgresql";
+
+    /** Debezium sends an update of the primary key as a delete, and an insert with this header. */
+    private static final String OLD_KEY = "__debezium.oldkey";
+
+    /** @param connector empty if the event doesn't say */
+    private record Event(
+            String operation,
+            String connector,
+            @Nullable Row before,
+            @Nullable Row after) {}
+
+    private final Confirmed confirmed;
+
+    ChangeEvents(Confirmed confirmed) {
+        this.confirmed = confirmed;
+    }
 
     /**
      * The row after the change, or empty for a delete. A delete's own row isn't used, since a database may fill it with zeros
      * in place of all columns but the primary key.
+     *
+     * @param columns the dataset's row, or null if it has no schema yet
      */
-    static Optional<Row> rowAfter(Row event) {
-        return switch (event) {
-            case Row.Json(JsonNode json) -> {
-                JsonNode payload = json.has("schema") && json.has("payload") ? json.path("payload") : json;
-                JsonNode after = payload.path("after");
-                yield choose(payload.path("op").asText(), after.isObject() ? new Row.Json(after) : null);
-            }
-            case Row.Avro(GenericRecord avro) ->
-                choose(
-                        String.valueOf(field(avro, "op")),
-                        field(avro, "after") instanceof GenericRecord after ? new Row.Avro(after) : null);
-        };
-    }
-
-    private static @Nullable Object field(GenericRecord record, String name) {
-        return record.hasField(name) ? record.get(name) : null;
-    }
-
-    private static Optional<Row> choose(String operation, @Nullable Row after) {
-        if (operation.equals("d")) {
+    Optional<Row> rowAfter(Row value, Headers headers, @Nullable Schema columns) {
+        Event event = read(value);
+        if (event.operation.equals("d")) {
             return Optional.empty();
         }
-        if (operation.equals("t")) {
-            throw new OptionNeeded("the table was truncated, which no write can repeat. Replace the rows with a push as"
-                    + " of `tarn cut`, and then move the group past this message with Kafka's tools");
+        if (event.operation.equals("t")) {
+            throw new OptionNeeded("the table was truncated, which no write can repeat. " + RELOAD);
         }
+        Row after = event.after;
         if (after == null) {
             throw new TarnException(
                     ErrorCode.INVALID, "the value is no change event of Debezium, with \"op\" and a row in \"after\"");
         }
-        after.columns().forEach((name, cell) -> {
-            if (Placeholders.isOne(cell)) {
-                throw new OptionNeeded("the event has a placeholder for the value of '" + name
-                        + "'. Give the table REPLICA IDENTITY FULL, move the group past such events with Kafka's"
-                        + " tools, and have Debezium take a new snapshot");
+        Map<String, Object> cells = after.columns();
+        cells.forEach((name, cell) -> {
+            if ((columns == null || Names.find(columns, name) != null) && Placeholders.isOne(cell)) {
+                throw new OptionNeeded("the event has a placeholder for the value of '" + name + "'. " + FULL_IDENTITY);
             }
         });
+        if (event.operation.equals("u")) {
+            requireOldRow(event, cells, columns);
+        } else if (headers.lastHeader(OLD_KEY) != null) {
+            requireWholeMove(event, cells, columns);
+        }
+        if (columns != null && value instanceof Row.Json(JsonNode json) && after instanceof Row.Json(JsonNode row)) {
+            return Optional.of(new Row.Json(
+                    ConnectValues.withUnits(row, ConnectValues.field(json.path("schema"), "after"), columns)));
+        }
         return Optional.of(after);
+    }
+
+    private static void requireOldRow(Event event, Map<String, Object> cells, @Nullable Schema columns) {
+        boolean hasOldRow =
+                event.before != null && event.before.columns().keySet().containsAll(cells.keySet());
+        if (!hasOldRow
+                && (event.connector.equals(POSTGRESQL)
+                        || (event.connector.isEmpty()
+                                && largeNull(cells, columns).isPresent()))) {
+            throw new OptionNeeded(
+                    "the update has no full old row, so PostgreSQL may have left out a large value that it"
+                            + " didn't touch. " + FULL_IDENTITY);
+        }
+    }
+
+    /** Such an insert never has the old row, whatever the table's identity is. */
+    private void requireWholeMove(Event event, Map<String, Object> cells, @Nullable Schema columns) {
+        if ((event.connector.equals(POSTGRESQL) || event.connector.isEmpty()) && !confirmed.has(Check.CHANGED_KEYS)) {
+            largeNull(cells, columns).ifPresent(name -> {
+                throw new OptionNeeded(
+                        "the row's primary key has changed, and its null in '" + name + "' may stand for a"
+                                + " large value that PostgreSQL left out. If the table had REPLICA IDENTITY FULL, add "
+                                + Check.CHANGED_KEYS.flag() + ". If not: " + FULL_IDENTITY);
+            });
+        }
+    }
+
+    /** A column that is null, and whose type may be large and have no placeholder. */
+    private static Optional<String> largeNull(Map<String, Object> cells, @Nullable Schema columns) {
+        return cells.entrySet().stream()
+                .filter(cell -> cell.getValue() instanceof Typed typed
+                        ? typed.value() == null
+                        : ((JsonNode) cell.getValue()).isNull())
+                .map(Map.Entry::getKey)
+                .filter(name -> columns == null || mayBeLarge(Names.find(columns, name)))
+                .findFirst();
+    }
+
+    private static boolean mayBeLarge(Schema.@Nullable Field column) {
+        return column != null
+                && switch (Types.nonNull(column.schema()).getType()) {
+                    case BOOLEAN, INT, LONG, FLOAT, DOUBLE, STRING, ENUM -> false;
+                    default -> true;
+                };
+    }
+
+    private static Event read(Row value) {
+        return switch (value) {
+            case Row.Json(JsonNode json) -> {
+                JsonNode payload = json.has("schema") && json.has("payload") ? json.path("payload") : json;
+                yield new Event(
+                        payload.path("op").asText(),
+                        payload.path("source").path("connector").asText(""),
+                        row(payload.path("before")),
+                        row(payload.path("after")));
+            }
+            case Row.Avro(GenericRecord avro) ->
+                new Event(
+                        String.valueOf(field(avro, "op")),
+                        field(field(avro, "source"), "connector") instanceof CharSequence name ? name.toString() : "",
+                        row(field(avro, "before")),
+                        row(field(avro, "after")));
+        };
+    }
+
+    private static @Nullable Row row(@Nullable Object cell) {
+        return cell instanceof GenericRecord avro
+                ? new Row.Avro(avro)
+                : cell instanceof JsonNode json && json.isObject() ? new Row.Json(json) : null;
+    }
+
+    private static @Nullable Object field(@Nullable Object cell, String name) {
+        return cell instanceof GenericRecord record && record.hasField(name) ? record.get(name) : null;
     }
 }

@@ -60,11 +60,21 @@ final class Compaction {
     private final LongSupplier clock;
     private final Incidents incidents;
     private final boolean updates;
+    /** Compaction keeps a tombstone in place of the row that deletes its key, so any hole can then hide a delete. */
+    private final boolean skipsTombstones;
+
     private final long unstreamedUntilMs;
     private final Set<Check> warned = EnumSet.noneOf(Check.class);
     private Feed feed = Feed.getDefaultInstance();
 
-    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Incidents incidents) {
+    Compaction(
+            Source topic,
+            Supplier<Dataset> dataset,
+            LongSupplier clock,
+            WriteRules rules,
+            boolean skipsTombstones,
+            Incidents incidents) {
+        this.skipsTombstones = skipsTombstones;
         this.topic = topic;
         this.dataset = dataset;
         this.clock = clock;
@@ -136,10 +146,11 @@ final class Compaction {
         boolean wasTooOld = feed.hasCompacted()
                 && (afterMs > 0 && keeps.setting() == past.getLatestMs() ? past.getChangedMs() - afterMs : ageMs)
                         >= past.getShortestMs();
-        boolean tooOld = (wasTooOld || ageMs >= keeps.tombstonesMs()) && hasRows(dataset.get());
+        boolean mayLackDelete =
+                (skipsTombstones || wasTooOld || ageMs >= keeps.tombstonesMs()) && hasRows(dataset.get());
         boolean needsAll = updates || (!warned.contains(Check.COMPACTED_UPDATES) && mayHideNewestRow(source, hole));
         boolean matters = (needsAll && !warned.contains(Check.COMPACTED_UPDATES))
-                || (tooOld
+                || (mayLackDelete
                         && !(warned.contains(Check.MISSED_DELETES)
                                 && incidents.covers(Check.MISSED_DELETES, source.partition(), hole.offset())));
         if (!matters || topic.hasAll(source, hole.offset(), hole.end())) {
@@ -162,7 +173,15 @@ final class Compaction {
                             + " ends. If a key's last message always "
                             + (updates ? "says all that its earlier ones did" : "has its newest row") + ", add ");
         }
-        if (tooOld) {
+        if (mayLackDelete && skipsTombstones) {
+            doubt(
+                    Check.MISSED_DELETES,
+                    incidents.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),
+                    "Deletes may have been missed: " + gone
+                            + ". Of a delete it keeps only the tombstone, which the feed skips",
+                    "Set min.compaction.lag.ms higher than the feed is ever behind. Push a new batch, which drops the"
+                            + " deleted keys, and then add ");
+        } else if (mayLackDelete) {
             doubt(
                     Check.MISSED_DELETES,
                     incidents.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),

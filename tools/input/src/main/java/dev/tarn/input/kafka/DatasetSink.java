@@ -79,7 +79,13 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
         incidents = new Incidents(options.confirmed(), this::era, topic::ends);
-        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), incidents);
+        compaction = new Compaction(
+                topic,
+                this::dataset,
+                time::nowMs,
+                options.rules(),
+                options.tombstones() == Ingest.Tombstones.SKIP,
+                incidents);
         screen = new Screen(options, dataset, this, topic, incidents);
         foreignKeyRecorded = epoch.feed().getForeignKeys();
         if (foreignKeyRecorded) {

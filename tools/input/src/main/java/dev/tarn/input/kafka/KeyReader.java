@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -35,11 +36,13 @@ final class KeyReader {
     private static final String STRUCT = "Struct{";
     private static final Splitter STRUCT_FIELDS = Splitter.onPattern(",(?=[^,=]+=)");
 
+    private final boolean debezium;
     private final @Nullable RegistryAvro registered;
     /** The key columns never change once a dataset has them. */
     private @Nullable ExactAvroReader plain;
 
-    KeyReader(@Nullable SchemaRegistry registry) {
+    KeyReader(@Nullable SchemaRegistry registry, boolean debezium) {
+        this.debezium = debezium;
         registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.KEY);
     }
 
@@ -52,7 +55,7 @@ final class KeyReader {
         KeyCodec codec = dataset.keys();
         return switch (format) {
             case TEXT -> codec.fromText(text(key));
-            case JSON -> fromJson(Json.parse(key), codec);
+            case JSON -> fromJson(Json.parse(key), dataset);
             case BYTES -> {
                 if (!takesBytes(dataset)) {
                     throw new OptionNeeded("--keys bytes needs a dataset whose only key column has bytes");
@@ -95,9 +98,18 @@ final class KeyReader {
     }
 
     /** A key as in the HTTP API, or an object of the key columns; either perhaps in Kafka Connect's envelope. */
-    private static byte[] fromJson(JsonNode key, KeyCodec codec) {
+    private byte[] fromJson(JsonNode key, DatasetCodec dataset) {
+        KeyCodec codec = dataset.keys();
         JsonNode bare = key.size() == 2 && key.has("schema") && key.has("payload") ? key.get("payload") : key;
-        return bare.isObject() ? codec.fromJsonRow(bare) : codec.fromJson(bare);
+        if (!bare.isObject()) {
+            return codec.fromJson(bare);
+        }
+        JsonNode schema = key.has("payload") ? key.path("schema") : MissingNode.getInstance();
+        return codec.fromJsonRow(
+                debezium && dataset.schemas().currentId() != 0
+                        ? ConnectValues.withUnits(
+                                bare, schema, dataset.schemas().newestRow())
+                        : bare);
     }
 
     private static byte[] fromNumber(byte[] key, KeyCodec codec) {

@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static java.util.function.Predicate.not;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -41,7 +42,7 @@ final class MessageDecoder {
     private final MessageKeys keys;
     private final Neighbours neighbours;
     private final FlagCheck flag;
-    private final boolean debezium;
+    private final @Nullable ChangeEvents events;
     private RowWrites writes;
     private boolean lookedAround;
 
@@ -52,14 +53,14 @@ final class MessageDecoder {
             List<Schema> avroSchemas,
             @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keyFormat,
-            boolean debezium,
+            @Nullable ChangeEvents events,
             Neighbours neighbours) {
         this.writes = writes;
         this.flag = flag;
-        this.debezium = debezium;
+        this.events = events;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.VALUE);
-        this.keys = new MessageKeys(keyFormat, registry, avro != null);
+        this.keys = new MessageKeys(keyFormat, registry, avro != null, events != null);
         this.neighbours = neighbours;
     }
 
@@ -227,7 +228,17 @@ final class MessageDecoder {
         if (message.value() == null) {
             return Optional.empty();
         }
-        return debezium ? ChangeEvents.rowAfter(parseValue(message)) : Optional.of(parseValue(message));
+        Row value = parseValue(message);
+        Schema columns =
+                codec().schemas().currentId() == 0 ? null : codec().schemas().newestRow();
+        if (events != null) {
+            return events.rowAfter(value, message.headers(), columns);
+        }
+        // Debezium's ExtractNewRecordState adds these, and its counts have units of their own.
+        if (columns != null && value instanceof Row.Json(JsonNode row) && (row.has("__deleted") || row.has("__op"))) {
+            return Optional.of(new Row.Json(ConnectValues.withUnits(row, MissingNode.getInstance(), columns)));
+        }
+        return Optional.of(value);
     }
 
     private Row parseValue(ConsumerRecord<byte[], byte[]> message) {

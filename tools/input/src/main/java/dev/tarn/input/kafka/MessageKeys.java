@@ -57,10 +57,13 @@ final class MessageKeys {
         }
     }
 
-    /** @param plainAvro whether the values are Avro without a registry, so that the keys may be too */
-    MessageKeys(@Nullable KeyFormat given, @Nullable SchemaRegistry registry, boolean plainAvro) {
+    /**
+     * @param plainAvro whether the values are Avro without a registry, so that the keys may be too
+     * @param debezium whether they are change events
+     */
+    MessageKeys(@Nullable KeyFormat given, @Nullable SchemaRegistry registry, boolean plainAvro, boolean debezium) {
         this.given = given;
-        reader = new KeyReader(registry);
+        reader = new KeyReader(registry, debezium);
         samplesLeft = plainAvro ? SAMPLED_KEYS : 0;
     }
 

@@ -89,7 +89,7 @@ final class Screen {
                 options.avroSchemas(),
                 options.registry(),
                 options.keys(),
-                options.debezium(),
+                options.debezium() ? new ChangeEvents(options.confirmed()) : null,
                 neighbours);
         badRuns = new BadRuns(
                 neighbours,

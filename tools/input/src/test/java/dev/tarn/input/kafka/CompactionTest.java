@@ -39,6 +39,7 @@ class CompactionTest implements Compaction.Source {
     private long era;
     private long end;
     private boolean onlyMarkers;
+    private boolean skipsTombstones;
     private WriteRules rules = WriteRules.WHOLE_ROWS;
     private Confirmed confirmed = Confirmed.NONE;
     private long lastMessageMs;
@@ -66,6 +67,20 @@ class CompactionTest implements Compaction.Source {
         assertHole(start(true, OLD)).doesNotThrowAnyException();
         era++;
         assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
+    }
+
+    @Test
+    void anyHoleCanHideADeleteFromAFeedThatSkipsTombstones() {
+        skipsTombstones = true;
+        onlyMarkers = true;
+        assertHole(start(true, NOW)).doesNotThrowAnyException();
+        onlyMarkers = false;
+        keeps = new Compaction.Keeps(true, Long.MAX_VALUE, false);
+        confirmed = IncidentsTest.advisedBy(assertHole(start(true, NOW))
+                .hasMessageContainingAll("which the feed skips", "--confirm=missed-deletes")
+                .actual()
+                .getMessage());
+        assertHole(start(true, NOW)).doesNotThrowAnyException();
     }
 
     @Test
@@ -149,6 +164,7 @@ class CompactionTest implements Compaction.Source {
                 dataset::build,
                 () -> NOW,
                 rules,
+                skipsTombstones,
                 new Incidents(confirmed, () -> List.of(era), () -> List.of(12L)));
         compaction.note(feed, Map.of(new TopicPartition("t", 0), end));
         compaction.recall(feed.build());

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
@@ -20,8 +21,10 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,13 +136,15 @@ class MessageDecoderTest {
                 Map.of("wkb", Base64.getEncoder().encodeToString(point), "srid", 4326));
         for (Object form : forms) {
             Map<String, Object> event = Map.of("op", "u", "after", Map.of("cell", form));
-            assertThatThrownBy(() -> ChangeEvents.rowAfter(new Row.Json(new ObjectMapper().valueToTree(event))))
-                    .as("%s", form)
-                    .hasMessageContaining("placeholder");
+            assertThatThrownBy(() -> rowAfter(event)).as("%s", form).hasMessageContaining("placeholder");
         }
         Map<String, Object> sound = Map.of("op", "u", "after", Map.of("a", List.of(95, 95), "b", "about " + text));
-        assertThat(ChangeEvents.rowAfter(new Row.Json(new ObjectMapper().valueToTree(sound))))
-                .isPresent();
+        assertThat(rowAfter(sound)).isPresent();
+    }
+
+    private static Optional<Row> rowAfter(Map<String, Object> event) {
+        return new ChangeEvents(Confirmed.NONE)
+                .rowAfter(new Row.Json(new ObjectMapper().valueToTree(event)), new RecordHeaders(), null);
     }
 
     private MessageDecoder decoder(KeyFormat keys) {
@@ -153,7 +158,7 @@ class MessageDecoderTest {
                 List.of(),
                 null,
                 keys,
-                debezium,
+                debezium ? new ChangeEvents(Confirmed.NONE) : null,
                 (_, action) -> neighbours.forEach(action));
     }
 
