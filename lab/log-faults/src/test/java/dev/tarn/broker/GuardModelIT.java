@@ -9,11 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Searches every state of the guard's model with Spin. {@code -Dtarn.faults=2} takes minutes, and 8 GB. */
+/** Searches every state of the log's two models with Spin. {@code -Dtarn.faults=2} takes minutes, and 8 GB. */
 @Tag("long")
 class GuardModelIT {
     private static final int FAULTS = Integer.getInteger("tarn.faults", 1);
@@ -24,24 +25,35 @@ class GuardModelIT {
     @BeforeEach
     void findTools() throws Exception {
         assumeTrue(run("command -v spin && command -v gcc && echo found").contains("found"), "It needs spin and gcc");
-        Files.copy(Path.of("src/test/spin/guard.pml"), dir.resolve("guard.pml"));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "-DNON_VOTER", "-DNON_VOTER -DREGION_LOST"})
     void nothingIsLostOrStuck(String variant) throws Exception {
-        assertThat(check(variant)).contains("errors: 0").doesNotContain("too small", "not completed");
+        assertThat(check("guard.pml", variant)).contains("errors: 0").doesNotContain("too small", "not completed");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"-DNO_SERVERS", "-DNO_INVENTORY", "-DNON_VOTER -DNO_CATCH_UP"})
     void eachDefenceIsNeeded(String variant) throws Exception {
-        assertThat(check(variant)).contains("assertion violated (has[i]==saved)");
+        assertThat(check("guard.pml", variant)).contains("assertion violated (has[i]==saved)");
     }
 
-    private String check(String variant) throws IOException, InterruptedException {
-        return run("spin -DFAULTS=" + FAULTS + " " + variant
-                + " -a guard.pml && gcc -O2 -w -DSAFETY -o pan pan.c && ./pan -E -m1000000 -w26");
+    @Test
+    void noLateRequestHasACopyElectedThatLacksASavedWrite() throws Exception {
+        assertThat(check("requests.pml", "")).contains("errors: 0").doesNotContain("too small", "not completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-DNO_RISE", "-DNO_WAITING", "-DNO_SECOND_LOOK"})
+    void eachDefenceAgainstLateRequestsIsNeeded(String variant) throws Exception {
+        assertThat(check("requests.pml", variant)).contains("assertion violated ( !(saved)");
+    }
+
+    private String check(String model, String variant) throws IOException, InterruptedException {
+        Files.copy(Path.of("src/test/spin", model), dir.resolve(model));
+        return run("spin -DFAULTS=" + FAULTS + " " + variant + " -a " + model
+                + " && gcc -O2 -w -DSAFETY -o pan pan.c && ./pan -E -m1000000 -w26");
     }
 
     private String run(String script) throws IOException, InterruptedException {

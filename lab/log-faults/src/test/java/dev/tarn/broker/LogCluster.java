@@ -63,6 +63,7 @@ final class LogCluster implements AutoCloseable {
     private final Map<Integer, Process> processes = new HashMap<>();
     private int voters = 1;
     private boolean listsAServer;
+    private String logLevel = System.getProperty("broker.log.level", "WARN");
 
     LogCluster(Path root, int nodes) throws IOException {
         this.root = root;
@@ -119,6 +120,11 @@ final class LogCluster implements AutoCloseable {
         start(true, nodes);
     }
 
+    /** The nodes that start from now on print all that Kafka tells. */
+    void logVerbosely() {
+        logLevel = "INFO";
+    }
+
     /** With a cluster file that gives so many of each region's nodes a vote. */
     void startWithVoters(int votersPerRegion, int... nodes) throws IOException {
         voters = votersPerRegion;
@@ -140,7 +146,7 @@ final class LogCluster implements AutoCloseable {
                     "-XX:TieredStopAtLevel=1",
                     "--enable-native-access=ALL-UNNAMED",
                     "--sun-misc-unsafe-memory-access=allow",
-                    "-Dkafka.log.level=" + System.getProperty("broker.log.level", "WARN"),
+                    "-Dkafka.log.level=" + logLevel,
                     "-Dunguarded=" + !guarded,
                     "-Dvoters=" + voters,
                     "-Dserver=" + listsAServer,

@@ -42,6 +42,7 @@ final class KafkaRunner implements AutoCloseable {
     private final NodeParts node;
     private final EmbeddedKafka kafka;
     private final Trims trims;
+    private final Repairs repairs;
     private final Refusals refusals;
     private final Scrubber scrubber;
     private final PurgeGoals purgeGoals = new PurgeGoals();
@@ -55,7 +56,8 @@ final class KafkaRunner implements AutoCloseable {
         this.trims = trims;
         this.node = node;
         this.kafka = kafka;
-        refusals = new Refusals(node, kafka);
+        repairs = new Repairs(node, this::placement);
+        refusals = new Refusals(node, kafka, repairs);
         scrubber = new Scrubber(node, kafka);
         catchUp = new CatchUp(node.layout(), kafka, DiskScale.of(node.self().dir()));
         losses = new LossWatch(node, kafka, this::catchUp);
@@ -92,7 +94,6 @@ final class KafkaRunner implements AutoCloseable {
         }
         node.peers().roster().caughtUp();
         stage = Stage.REPAIRING;
-        Repairs repairs = new Repairs(node, this::placement);
         repairs.run(trust);
         if (trust != Guard.Trust.NONE && !new Tails(node, this::placement, repairs).prove()) {
             repairs.run(Guard.Trust.PRESUMED);

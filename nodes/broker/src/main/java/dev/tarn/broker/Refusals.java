@@ -40,17 +40,20 @@ final class Refusals implements BrokerRules {
 
     private final NodeParts node;
     private final EmbeddedKafka kafka;
+    private final Repairs repairs;
     private final String controlTopic;
     private final Map<TopicPartition, Refusal> refusals = new ConcurrentHashMap<>();
 
-    Refusals(NodeParts node, EmbeddedKafka kafka) {
+    Refusals(NodeParts node, EmbeddedKafka kafka, Repairs repairs) {
         this.node = node;
+        this.repairs = repairs;
         this.kafka = kafka;
         controlTopic = node.layout().name(Topic.CONTROL);
     }
 
     @Override
-    public void prepareFiles() throws IOException {
+    public void prepareFiles() throws IOException, InterruptedException {
+        repairs.finish(kafka::awaitRegistration);
         node.files().writeCheckpoints(node.disk().inventory());
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.base.Verify;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.CopyWriter;
@@ -9,6 +10,7 @@ import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.broker.kafka.Placement;
 import dev.tarn.broker.kafka.Placement.Copy;
+import dev.tarn.broker.kafka.Restart;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;
@@ -20,20 +22,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each copy as good as Kafka believes it to be, before the broker starts. A copy with wrong bytes is patched. One
  * that lacks records is left for Kafka to fetch again if Kafka doesn't count on it, and is otherwise replaced by the
  * copy of another node that Kafka counts on.
+ *
+ * <p>Until the broker has registered, a late request can still make Kafka count on a copy, for what the node's last process
+ * had fetched. So the node drops nothing before that, and then looks again.
  */
 final class Repairs {
     private static final Duration RETRY = Duration.ofMillis(500);
 
+    interface Registration {
+        /** Returns metadata in which the broker has registered. */
+        Placement await() throws InterruptedException;
+    }
+
     private final NodeParts node;
     private final Supplier<Placement> placement;
+    /** Kafka didn't count on these, so they are put right once the broker has registered. */
+    private final Set<TopicPartition> postponed = ConcurrentHashMap.newKeySet();
+    /** By which the node last chose the copies to prove. Without one it vouches for none. */
+    private volatile @Nullable Placement judged;
 
     /** @param placement must have caught up with the quorum since the node started */
     Repairs(NodeParts node, Supplier<Placement> placement) {
@@ -48,7 +65,7 @@ final class Repairs {
         while (true) {
             List<TopicPartition> left = new ArrayList<>();
             for (TopicPartition partition : node.copies().partitions()) {
-                if (!settle(partition, trust != Guard.Trust.NONE)) {
+                if (!settle(partition, trust != Guard.Trust.NONE, false)) {
                     left.add(partition);
                 }
             }
@@ -65,7 +82,37 @@ final class Repairs {
         }
     }
 
-    private boolean settle(TopicPartition partition, boolean vouched) throws IOException, InterruptedException {
+    /** The copies that Kafka may go on counting on. The caller must prove their ends. */
+    List<Copy> vouchedFor(Placement now) {
+        judged = now;
+        return now.copies().filter(copy -> isVouchedFor(now, copy)).toList();
+    }
+
+    private boolean isVouchedFor(Placement known, Copy copy) {
+        return known.isHolder(copy) && !postponed.contains(copy.partition());
+    }
+
+    /** Call it before the broker opens its logs. */
+    void finish(Registration registration) throws IOException, InterruptedException {
+        Placement before = judged;
+        if (before == null || (postponed.isEmpty() && before.copies().allMatch(copy -> isVouchedFor(before, copy)))) {
+            return;
+        }
+        Placement registered = registration.await();
+        Repairs last = new Repairs(node, () -> registered);
+        for (Copy copy : before.copies().toList()) {
+            if (!isVouchedFor(before, copy) && last.isHolder(copy.partition())) {
+                Restart.now("the log has come to count on its copy of " + copy.partition() + ", which it must check");
+            }
+        }
+        for (TopicPartition partition : postponed) {
+            Verify.verify(last.settle(partition, true, true), "Kafka counts on the damaged copy of %s", partition);
+        }
+    }
+
+    private boolean settle(TopicPartition partition, boolean vouched, boolean registered)
+            throws IOException, InterruptedException {
+        postponed.remove(partition);
         Optional<Copy> assigned = placement.get().copy(partition);
         if (assigned.isEmpty()) {
             // The quorum's history continues the one that this disk knew, so it holds a record of the deletion.
@@ -87,7 +134,12 @@ final class Repairs {
                 node.health().repaired(partition);
                 return true;
             }
-            if (condition instanceof Condition.Behind && !isHolder(partition)) {
+            boolean holds = isHolder(partition);
+            boolean mustWait = vouched && !holds && !registered;
+            if (condition instanceof Condition.Behind && !holds) {
+                if (mustWait) {
+                    return postponed.add(partition);
+                }
                 node.copies().inspect(partition);
                 continue;
             }
@@ -98,10 +150,12 @@ final class Repairs {
             if (condition instanceof Condition.Damaged(Damage damage)
                     && patch(node, copy, damage, OptionalInt.empty())) {
                 node.copies().inspect(partition);
-            } else if (vouched && condition instanceof Condition.EndMissing && !isHolder(partition)) {
+            } else if (mustWait) {
+                return postponed.add(partition);
+            } else if (vouched && condition instanceof Condition.EndMissing && !holds) {
                 // Kafka fetches the rest. Until then the holders may have even less.
                 strikeOff(partition);
-            } else if (!vouched || !isHolder(partition)) {
+            } else if (!vouched || !holds) {
                 setAside(partition);
             } else if (!placement.get().isFenced() || !(replace(copy, condition) || giveUp(copy, condition))) {
                 return false;

@@ -93,10 +93,8 @@ final class Tails {
     }
 
     private List<Copy> unproven() {
-        Placement now = placement.get();
-        return now.copies()
-                .filter(copy -> now.isHolder(copy)
-                        && KafkaLayout.isGuarded(copy.partition())
+        return repairs.vouchedFor(placement.get()).stream()
+                .filter(copy -> KafkaLayout.isGuarded(copy.partition())
                         && !proven.contains(copy.partition())
                         && !otherHolders(copy).isEmpty())
                 .toList();

@@ -14,8 +14,8 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** What the broker asks of Tarn before it saves or destroys a record. Any thread may call. */
 public interface BrokerRules {
-    /** Called once, just before the logs are opened. */
-    void prepareFiles() throws IOException;
+    /** Called once, just before the logs are opened. The broker is fenced until it returns. */
+    void prepareFiles() throws IOException, InterruptedException;
 
     /** Called for each log once it is open, before Kafka may set it aside. If this throws, the node ends. */
     void checkOpened(UnifiedLog log);

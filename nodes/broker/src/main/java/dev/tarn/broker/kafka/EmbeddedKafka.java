@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Quota;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.controller.Controller;
+import org.apache.kafka.controller.FinalRefusals;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
@@ -46,6 +48,8 @@ import scala.jdk.javaapi.OptionConverters;
 public final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** Handing over leadership needs a quorum, which is gone when the whole cluster stops at once. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration REGISTRATION_POLL = Duration.ofMillis(5);
 
     private record Census(int copies, long bytes, int spareSegments, Map<TopicPartition, Lead> leads) {}
 
@@ -83,7 +87,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
             @Override
             public void controller_$eq(Controller stock) {
-                super.controller_$eq(supervised.wrap(PresumedSessions.wrap(stock)));
+                super.controller_$eq(supervised.wrap(PresumedSessions.wrap(stock, FinalRefusals.wrap(stock))));
             }
 
             @Override
@@ -275,6 +279,19 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** May be ahead of the {@link #placement}, by changes that the broker has yet to act on. */
     public Optional<Placement> latestPlacement() {
         return Optional.ofNullable(latest).flatMap(LatestMetadata::image).map(image -> new Placement(image, id));
+    }
+
+    /** Waits until the starting broker has registered, and returns the metadata from then or later. */
+    public Placement awaitRegistration() throws InterruptedException {
+        while (quorumStarted) {
+            long epoch = Objects.requireNonNull(broker).lifecycleManager().brokerEpoch();
+            Optional<Placement> known = latestPlacement();
+            if (epoch >= 0 && known.isPresent() && known.get().image().offset() >= epoch) {
+                return known.get();
+            }
+            Thread.sleep(REGISTRATION_POLL);
+        }
+        throw new InterruptedException("The node is stopping");
     }
 
     /** Only from a voter that has applied a record of the quorum's present epoch. */

@@ -74,7 +74,6 @@ public final class GuardedBroker extends BrokerServer {
         try {
             // It has opened no log, but has locked the directory.
             stock.shutdown();
-            rules.prepareFiles();
             super.logManager_$eq(new GuardedLogs(config(), stock));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -224,6 +223,7 @@ public final class GuardedBroker extends BrokerServer {
         @Override
         public void loadLogs(LogConfig defaults, Map<String, LogConfig> topics, Function<UnifiedLog, Boolean> isStray)
                 throws Exception {
+            rules.prepareFiles();
             Set<TopicPartition> opened = ConcurrentHashMap.newKeySet();
             try (var _ = RecoveryVeto.impose()) {
                 super.loadLogs(defaults, topics, log -> {

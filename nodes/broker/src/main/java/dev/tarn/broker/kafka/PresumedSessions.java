@@ -27,15 +27,19 @@ final class PresumedSessions {
         this.contactNanos = contactNanos;
     }
 
-    /** Kafka must use the result in place of its own. */
-    static Controller wrap(Controller stock) {
+    /**
+     * Kafka must use the result in place of its own.
+     *
+     * @param next takes each request on to the stock controller
+     */
+    static Controller wrap(Controller stock, Controller next) {
         PresumedSessions sessions = new PresumedSessions(() -> contactNanosOf(stock));
         return Reflection.newProxy(Controller.class, (_, method, arguments) -> {
             if (arguments != null) {
                 sessions.see(arguments[arguments.length - 1]);
             }
             try {
-                return method.invoke(stock, arguments);
+                return method.invoke(next, arguments);
             } catch (InvocationTargetException thrown) {
                 throw thrown.getCause();
             }
