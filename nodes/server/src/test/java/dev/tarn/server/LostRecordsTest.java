@@ -237,6 +237,71 @@ class LostRecordsTest {
         assertAllFollowTheLog();
     }
 
+    @Test
+    void replicasGoOnOnceTheLogHasTheirRecordsAgain() throws IOException {
+        loseAWrite();
+        rig.reportLoss(true);
+        TestServer wiped = rig.server("c");
+        wiped.stop();
+        wiped.wipe();
+        wiped.start();
+        assertKeepsRefusing(wiped);
+        rig.replicas().forEach(TestServer::stop);
+
+        rig.memory.undoTruncation(Rig.STREAM, 0, Long.MAX_VALUE);
+        rig.replicas().forEach(TestServer::start);
+        rig.loop.runFor(30_000);
+        assertThat(rig.replicas()).noneMatch(server -> server.replica().getHalted());
+
+        rig.reportLoss(false);
+        rig.put(KEPT, "later");
+        rig.loop.runFor(5_000);
+        for (TestServer server : rig.replicas()) {
+            assertThat(server.text(0, LOST)).isEqualTo("lost");
+            assertThat(server.text(0, KEPT)).isEqualTo("later");
+        }
+    }
+
+    @Test
+    void noReplicaGoesOnWhileTheLogLacksWhatOneHasOrMayHave() {
+        long first = rig.put(KEPT, "back");
+        rig.loop.runFor(3_000);
+        TestServer furthest = rig.server("w");
+        List<TestServer> others = rig.replicas().stream()
+                .filter(server -> !server.equals(furthest))
+                .toList();
+        others.forEach(TestServer::stop);
+        long second = rig.put(LOST, "lost");
+        rig.loop.runUntil(20_000, () -> "lost".equals(furthest.text(0, LOST)));
+        furthest.stop();
+        rig.memory.truncate(Rig.STREAM, 0, first);
+        rig.memory.stall(Rig.STREAM, 0);
+        rig.reportLoss(true);
+        others.forEach(TestServer::start);
+        rig.loop.runFor(20_000);
+
+        rig.memory.undoTruncation(Rig.STREAM, 0, second);
+        rig.loop.runFor(60_000);
+        assertThat(others).allMatch(server -> server.replica().getLogLost());
+        furthest.start();
+        rig.loop.runFor(60_000);
+        assertThat(rig.replicas()).allMatch(server -> server.replica().getLogLost());
+    }
+
+    @Test
+    void aHaltOutlastsTheReplicasThatHadTheLostRecords() throws IOException {
+        loseAWrite();
+        rig.reportLoss(true);
+        for (TestServer server : rig.replicas()) {
+            server.stop();
+            server.wipe();
+            server.start();
+            rig.loop.runFor(5_000);
+        }
+        rig.loop.runFor(60_000);
+        assertThat(rig.replicas()).allMatch(server -> server.replica().getLogLost());
+    }
+
     private void loseAWrite() {
         long offset = rig.put(LOST, "lost");
         rig.loop.runFor(3_000);

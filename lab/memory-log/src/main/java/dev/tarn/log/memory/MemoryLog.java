@@ -76,6 +76,14 @@ public final class MemoryLog {
         });
     }
 
+    /** Brings back the records below this offset as they were before the last truncation, and drops all others. */
+    public void undoTruncation(Topic topic, int partition, long end) {
+        loop.execute(() -> {
+            partition(topic, partition).undoTruncation(end);
+            wakeReaders();
+        });
+    }
+
     /** From now on the partition saves nothing, and its one copy leads. */
     public void stall(Topic topic, int partition) {
         loop.execute(() -> partition(topic, partition).stalled = true);

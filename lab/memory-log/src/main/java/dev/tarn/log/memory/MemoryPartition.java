@@ -19,6 +19,7 @@ final class MemoryPartition {
     private static final int RECORDS_PER_READ = 64;
 
     private final List<LogRecord> records = new ArrayList<>();
+    private List<LogRecord> beforeLoss = List.of();
     private long start;
     private int epoch;
     private @Nullable SpanWriter spans;
@@ -86,7 +87,16 @@ final class MemoryPartition {
     }
 
     void truncate(long end) {
+        beforeLoss = List.copyOf(records);
         records.subList(index(end), records.size()).clear();
+        epoch++;
+    }
+
+    void undoTruncation(long end) {
+        records.clear();
+        beforeLoss.stream()
+                .filter(record -> record.offset() >= start && record.offset() < end)
+                .forEach(records::add);
         epoch++;
     }
 

@@ -7,8 +7,8 @@ import dev.tarn.server.source.PeerSurvey;
  * Why a replica has halted.
  *
  * @param loss 0, unless the log no longer holds what the replica applied, so that its files may be the only copy. It
- *     then numbers that loss among the dataset's, and the halt is noted on disk until an operator has accepted so many,
- *     since a log that grows again may hide it. Any other halt is met again at each start, if it lasts
+ *     then numbers that loss among the dataset's, and the halt is noted on disk until an operator has accepted so many
+ *     or the very records are back, since a log that grows again may hide it. Any other halt is met again at each start, if it lasts
  * @param refuses whether it answers no reads, since it may have gone past the lost records without them
  */
 public record Halt(String cause, int loss, boolean refuses) {

@@ -18,6 +18,7 @@ import dev.tarn.server.host.ReplicaState.Opening;
 import dev.tarn.server.migrate.Refetch;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.replication.HaltReview;
 import dev.tarn.server.replication.LossCheck;
 import dev.tarn.server.replication.RecordScreen;
 import dev.tarn.server.replication.StreamPuller;
@@ -72,6 +73,7 @@ public final class HostedReplica {
 
     private boolean narrowing;
     private @Nullable RecordScreen screen;
+    private @Nullable HaltReview haltReview;
     private List<Object> lastNews = List.of();
 
     HostedReplica(Replicas owner, Host host, Activity parent, ReplicaId id, Dataset dataset) {
@@ -245,6 +247,11 @@ public final class HostedReplica {
         stopReplicating(halt);
     }
 
+    /** Whether it has halted over records that the log now has again. */
+    public boolean hasFoundLostRecords() {
+        return haltReview != null && haltReview.hasFoundRecords();
+    }
+
     private void stopReplicating(Halt halt) {
         bases.all().forEach(HostedBase::leave);
         HostedStream stream = open;
@@ -263,7 +270,11 @@ public final class HostedReplica {
     private void noteOnDisk(Halt halt) {
         life.when(
                 life.run(host.resources().live().work(), () -> host.disk().noteHalt(id, halt)),
-                done -> owner.restartIfAccepted(this),
+                done -> {
+                    haltReview = new HaltReview(this, halt, life, () -> owner.resume(this));
+                    haltReview.start();
+                    owner.restartIfAccepted(this);
+                },
                 failure -> life.after(RETRY_MS, () -> noteOnDisk(halt)));
     }
 

@@ -13,7 +13,7 @@ import java.util.Locale;
  * Choosing -> Copying, Following or Leading, and from each of those to another, as {@link SourceRule} says
  * Copying, Following, Leading -> Choosing   the source has failed, or has no more to give
  * any but Halted -> Opening   the stream store is damaged, or a fault has left it in doubt
- * any -> Halted   for as long as the process runs
+ * any -> Halted   until a new replica takes its place
  * </pre>
  */
 public sealed interface ReplicaState {

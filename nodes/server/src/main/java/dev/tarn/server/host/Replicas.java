@@ -221,6 +221,12 @@ public final class Replicas {
         }
     }
 
+    /** For a halted replica whose note is gone. */
+    void resume(HostedReplica replica) {
+        LOG.warn("{} goes on, since the log has its records again", replica);
+        drop(replica);
+    }
+
     private void drop(HostedReplica replica) {
         hosted.remove(replica.id());
         closing.add(replica.id());

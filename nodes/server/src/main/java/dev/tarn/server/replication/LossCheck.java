@@ -53,6 +53,30 @@ public record LossCheck(HostedReplica replica) {
                 .thenComposeAsync(matches -> matches ? logHas(state.trim()) : completedFuture(false), loop());
     }
 
+    /** Completes with whether the log shows the store's very last record, if it has one. Unlike {@link #run}, it appends nothing. */
+    CompletableFuture<Boolean> showsLastRecord() {
+        StreamState state = replica.stream().state();
+        return state.position() <= state.trim()
+                ? completedFuture(true)
+                : read(state.position() - 1)
+                        .handle((last, failure) -> failure == null
+                                && state.fingerprint() != StreamState.NO_FINGERPRINT
+                                && isLastOf(state, last));
+    }
+
+    /** Completes with whether the log shows that it ends before the store's last record, or has another in its place. */
+    CompletableFuture<Boolean> lacksLastRecord() {
+        StreamState state = replica.stream().state();
+        if (state.position() <= state.trim()) {
+            return completedFuture(false);
+        }
+        CompletableFuture<Boolean> cutShort = read(state.position(), state.epoch(), PROBE_MS)
+                .handle((_, failure) -> failure != null && is(failure, ErrorCode.CORRUPT));
+        return read(state.position() - 1, LogRecord.NO_EPOCH, PROBE_MS)
+                .handle((last, failure) -> failure == null ? completedFuture(!isLastOf(state, last)) : cutShort)
+                .thenCompose(lacks -> lacks);
+    }
+
     /** Fails if the log doesn't say. */
     private CompletableFuture<Boolean> logHas(long offset) {
         return read(offset)

@@ -8,6 +8,7 @@ import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.source.PeerSurvey.Answer;
 import dev.tarn.store.stream.StreamState;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,10 +24,16 @@ public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
                 .map(stream -> stream.store().state());
         return LostRecords.newBuilder()
                 .setLoss(halt.loss())
+                .setFound(halted.hasFoundLostRecords())
                 .setHighestMs(held.map(state -> state.clock().highestMsSince(0)).orElse(0L))
                 .setPosition(held.map(StreamState::position).orElse(-1L))
                 .setEpoch(held.map(StreamState::epoch).orElse(StreamState.NO_EPOCH))
                 .build();
+    }
+
+    /** The answers of all the replica's peers that give one. */
+    public static CompletableFuture<List<Answer>> askAll(HostedReplica replica) {
+        return new PeerSurvey(replica).all(replica.peers().all(), _ -> true);
     }
 
     /** Whether the control state tells of a loss in some partition of the dataset, so that it is worth asking. */
@@ -44,7 +51,8 @@ public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
     }
 
     private boolean isWitness(Answer peer) {
-        return peer.reply().getLost().getLoss() > replica.dataset().getLossesAccepted();
+        LostRecords lost = peer.reply().getLost();
+        return lost.getLoss() > replica.dataset().getLossesAccepted() && !lost.getFound();
     }
 
     /** The log goes on in a later epoch or at a later time after a loss. A replica that has no such record is only stale, and may answer. */

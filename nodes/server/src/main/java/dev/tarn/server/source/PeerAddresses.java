@@ -16,9 +16,12 @@ import java.util.stream.Stream;
 public record PeerAddresses(Host host, Dataset dataset, int partition) {
     /** Those that may lead this one. A joining replica stands behind the whole line, and an embedded reader behind all. */
     public List<String> ahead() {
-        return host.embedded()
-                ? Stream.concat(inRegion().stream(), elsewhere().stream()).toList()
-                : addresses(line(host.holder().region()).takeWhile(name -> !isSelf(name)));
+        return host.embedded() ? all() : addresses(line(host.holder().region()).takeWhile(name -> !isSelf(name)));
+    }
+
+    /** The region's come first. */
+    public List<String> all() {
+        return Stream.concat(inRegion().stream(), elsewhere().stream()).toList();
     }
 
     /** Whether the server at this address is first in the region's line. An embedded reader has an order of its own. */

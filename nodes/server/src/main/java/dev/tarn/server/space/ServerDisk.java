@@ -57,6 +57,7 @@ public final class ServerDisk implements AutoCloseable {
     private static final String ORIGIN = "origin.";
     private static final Pattern LOSSES_FILE = Pattern.compile("losses-([0-9]{1,9})");
     private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
+    private static final String MISS_NOTE = "\nIt goes on once the log has its records again.\n";
 
     /**
      * With a real path, it names the system property that marks a directory as open, which all class loaders see. A second
@@ -335,7 +336,7 @@ public final class ServerDisk implements AutoCloseable {
 
     /** The file's name numbers the loss, and its text gives the cause. */
     public void noteHalt(ReplicaId id, Halt halt) {
-        Path file = replicaDir(id).resolve((halt.refuses() ? "refusing-" : "halted-") + halt.loss());
+        Path file = haltFile(id, halt);
         try {
             if (!Files.exists(file)) {
                 replace(file, (halt.cause() + "\n").getBytes(UTF_8));
@@ -345,13 +346,49 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
+    /** Adds to a noted halt that the replica knows which records the log must show again. */
+    public void noteMiss(ReplicaId id, Halt halt) {
+        Path file = haltFile(id, halt);
+        try {
+            replace(file, (halt.cause() + MISS_NOTE).getBytes(UTF_8));
+        } catch (IOException e) {
+            throw failure("write", file, e);
+        }
+    }
+
+    public boolean isMissNoted(ReplicaId id, Halt halt) {
+        Path file = haltFile(id, halt);
+        try {
+            return new String(Files.readAllBytes(file), UTF_8).endsWith(MISS_NOTE);
+        } catch (IOException e) {
+            throw failure("read", file, e);
+        }
+    }
+
+    /** The replica keeps its store. */
+    public void forgetHalt(ReplicaId id) {
+        try {
+            for (Path file : haltsIn(replicaDir(id))) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw failure("delete in", replicaDir(id), e);
+        }
+    }
+
+    private Path haltFile(ReplicaId id, Halt halt) {
+        return replicaDir(id).resolve((halt.refuses() ? "refusing-" : "halted-") + halt.loss());
+    }
+
     /** The halt that is noted for a replica. One whose loss has been accepted is deleted, after its stream store. */
     public Optional<Halt> haltInForce(ReplicaId id, Dataset dataset) {
         try {
             for (Path file : haltsIn(Files.createDirectories(replicaDir(id)))) {
                 String name = file.getFileName().toString();
                 Halt halt = new Halt(
-                        new String(Files.readAllBytes(file), UTF_8).strip(),
+                        new String(Files.readAllBytes(file), UTF_8)
+                                .replace(MISS_NOTE, "")
+                                .strip(),
                         Integer.parseInt(name.substring(name.indexOf('-') + 1)),
                         name.startsWith("refusing"));
                 if (!halt.isOverIn(dataset)) {
