@@ -12,7 +12,7 @@ Pipelined HTTP takes the same path.
 
 **Cost.** A Redis pipeline of over 16 KiB on a connection that was idle waits about 10 ms and four round trips. The writes under way in a large pipeline get errors if the gateway stands still for a second.
 
-**What remains.** A close behind a backlog can stay hidden for up to a second, so a pipeline's timeout should be no shorter.
+**What remained.** A close behind a backlog could stay hidden for up to a second. That became [S1892](S1892-closed-pipeline-undoes-newer-writes.md).
 
 **Without memory.** At first the gateway went on writing if it had [no room to read on](H905-pipelines-fail-without-a-fault.md). It now reads on into a temporary file (`Spill`). If that fails too, the caller counts as gone after a second, until a reply
 has drawn no reset. That costs errors, and only with full memory and a full or missing temporary folder, or after 512 MiB of one pipeline. Two more holes were closed with it. On a small heap, less than kernels hold passed for a drained backlog, and that

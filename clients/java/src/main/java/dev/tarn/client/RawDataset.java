@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.write.RemoteCaller;
 import dev.tarn.client.write.Writer;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
@@ -13,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -147,28 +147,15 @@ public final class RawDataset {
             Function<Dataset, List<Write>> writes,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal) {
-        return writer.write(name, writes, session, lastRefusal, () -> 0, null);
+        return writer.write(name, writes, session, lastRefusal);
     }
 
-    /**
-     * The same for a caller who needs each write's offset, by its index. It fails unless all are saved.
-     *
-     * @param doubtMs says for how long the other may have given up unnoticed
-     */
+    /** The same for a gateway, which needs each write's offset, by its index. It fails unless all are saved. */
     @Internal
     public CompletableFuture<Map<Integer, Long>> save(
-            Function<Dataset, List<Write>> writes,
-            Session session,
-            Supplier<Optional<TarnException>> lastRefusal,
-            LongSupplier doubtMs) {
+            Function<Dataset, List<Write>> writes, Session session, RemoteCaller caller) {
         Map<Integer, Long> positions = new ConcurrentHashMap<>(1);
-        return writer.write(
-                        name,
-                        writes,
-                        session,
-                        lastRefusal,
-                        doubtMs,
-                        (index, offset, failure) -> positions.put(index, offset))
+        return writer.write(name, writes, session, caller, (index, offset, failure) -> positions.put(index, offset))
                 .thenApply(result -> {
                     result.requireSaved();
                     return positions;

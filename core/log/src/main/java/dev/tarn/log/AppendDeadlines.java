@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.runtime.Drift;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,8 +10,8 @@ import java.util.regex.Pattern;
  * timestamp, which the log replaces anyway, names the time on the log's clock from which its batch is refused.
  */
 public final class AppendDeadlines {
-    /** A second short of a writer's patience, since log nodes' times may be that far apart. */
-    static final long LENGTH_MS = Log.STREAM_PATIENCE_MS - 1_000;
+    /** The least that a writer's patience lasts on the log's clock, less a second, since log nodes' times may be that far apart. */
+    static final long LENGTH_MS = Drift.atLeast(Log.STREAM_PATIENCE_MS) - 1_000;
 
     /** Sets a deadline apart from the wall time that other producers send. */
     private static final long MARK = 1L << 60;

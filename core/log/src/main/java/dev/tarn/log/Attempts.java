@@ -3,6 +3,7 @@ package dev.tarn.log;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.tarn.log.AttemptStamps.PutOff;
+import dev.tarn.protocol.runtime.Drift;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * such keys asks for a grace, unless a caller of the batch can give up while the writer lives. Thread-safe.
  */
 final class Attempts {
-    /** Two machines' monotonic clocks differ by less than one part in so many, though a time daemon may slew each by a tenth. */
-    private static final long DRIFT = 5;
-
     /** A writer that is put off twice within this time at one node is not just wrong about that node's clock. */
     private static final long AGAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -50,8 +48,7 @@ final class Attempts {
     /** @param tookMs how long the slower of the last answers took */
     private record Reading(long nodeMs, long heardNanos, long tookMs) {
         long earliestNowMs() {
-            long sinceMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
-            return nodeMs + sinceMs - sinceMs / DRIFT;
+            return nodeMs + Drift.atLeast(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos));
         }
     }
 

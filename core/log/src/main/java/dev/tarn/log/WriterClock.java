@@ -1,7 +1,9 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.runtime.Drift;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The earliest that the log's time can be, as far as a writer has heard. A figure that is too high would let a write
@@ -14,8 +16,16 @@ final class WriterClock {
     /** Servers ask the log only now and then, so after a step they are wrong for some seconds. */
     private static final long HEARSAY_AFTER_MS = 6_000;
 
+    /** A guess is the writer's own wall clock, and so runs at its pace. */
+    private record Reading(long logMs, long heardMs, boolean isGuess) {
+        long at(long monotonicMs) {
+            long elapsedMs = monotonicMs - heardMs;
+            return logMs + (isGuess ? elapsedMs : Drift.atLeast(elapsedMs));
+        }
+    }
+
     private final LongSupplier monotonicMs;
-    private volatile OptionalLong offsetMs = OptionalLong.empty();
+    private volatile @Nullable Reading reading;
     private long hearsayFromMs = Long.MIN_VALUE;
 
     WriterClock(LongSupplier monotonicMs) {
@@ -24,33 +34,35 @@ final class WriterClock {
 
     /** Empty until it has been {@link #told}. */
     OptionalLong nowMs() {
-        OptionalLong offset = offsetMs;
-        return offset.isEmpty() ? offset : OptionalLong.of(monotonicMs.getAsLong() + offset.getAsLong());
+        Reading known = reading;
+        return known == null ? OptionalLong.empty() : OptionalLong.of(known.at(monotonicMs.getAsLong()));
     }
 
-    /** From someone else: the log's clock showed this time at most so long ago. */
+    /** From someone else: the log's clock showed this time at most so long ago. The first call gives only a guess. */
     synchronized void told(long logMs, long withinMs) {
-        if (offsetMs.isEmpty()) {
-            offsetMs = OptionalLong.of(logMs - monotonicMs.getAsLong());
+        Reading known = reading;
+        if (known == null) {
+            reading = new Reading(logMs, monotonicMs.getAsLong(), true);
         } else if (monotonicMs.getAsLong() >= hearsayFromMs) {
-            take(logMs, withinMs);
+            take(known, logMs, withinMs);
         }
     }
 
     /** The same from the log itself. */
     synchronized void saw(long logMs, long withinMs) {
-        if (offsetMs.isPresent() && take(logMs, withinMs)) {
+        Reading known = reading;
+        if (known != null && take(known, logMs, withinMs)) {
             hearsayFromMs = monotonicMs.getAsLong() + HEARSAY_AFTER_MS;
         }
     }
 
     /** False if the reading is too vague to rule out that the figure is too high. */
-    private boolean take(long logMs, long withinMs) {
-        long lowestMs = logMs - monotonicMs.getAsLong();
-        long knownMs = offsetMs.getAsLong();
+    private boolean take(Reading known, long logMs, long withinMs) {
+        long heardMs = monotonicMs.getAsLong();
+        long knownMs = known.at(heardMs);
         boolean useful = withinMs <= USEFUL_WITHIN_MS;
-        if (lowestMs > knownMs || (useful && lowestMs + withinMs < knownMs)) {
-            offsetMs = OptionalLong.of(lowestMs);
+        if (logMs > knownMs || (useful && (known.isGuess || logMs + withinMs < knownMs))) {
+            reading = new Reading(logMs, heardMs, false);
         }
         return useful;
     }

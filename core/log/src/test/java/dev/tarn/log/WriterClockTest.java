@@ -12,8 +12,8 @@ class WriterClockTest {
     void aGuessThatIsAheadGivesWayToAServer() {
         clock.told(900_000, 0);
         clock.told(500_000, 500);
-        nowMs += 7;
-        assertThat(clock.nowMs()).hasValue(500_007);
+        nowMs += 10;
+        assertThat(clock.nowMs()).hasValue(500_008);
     }
 
     @Test
@@ -22,6 +22,17 @@ class WriterClockTest {
         nowMs += 12_000;
         clock.saw(500_000, 12_000);
         assertThat(clock.nowMs()).hasValue(512_000);
+    }
+
+    /** S1893. */
+    @Test
+    void aFastClockNeverRunsAheadOfTheLogThoughAnswersAreSlow() {
+        clock.told(502_000, 0);
+        for (long logMs = 500_000; logMs < 600_000; logMs += 2_000) {
+            clock.saw(logMs, 2_500);
+            nowMs += 2_400;
+            assertThat(clock.nowMs().orElseThrow()).isBetween(logMs + 1_900, logMs + 2_000);
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.client.write.WriteCounter.Planned;
 import dev.tarn.client.write.WriteCounter.Watch;
 import dev.tarn.proto.SavedWrite;
 import dev.tarn.proto.WriteCount;
@@ -34,7 +35,7 @@ final class UserCounts {
     WriteResult around(SimClient client, int index, int key, Session session, Supplier<WriteResult> write) {
         byte[] encoded = Integer.toString(key).getBytes(UTF_8);
         Session own = new Session();
-        Watch watch = await(client.tarn().counter().watch(name, _ -> List.of(encoded), own));
+        Watch watch = await(client.tarn().counter().watch(name, _ -> List.of(new Planned(encoded, 0)), own));
         WriteResult result = write.get();
         if (watch == null) {
             return result;

@@ -29,8 +29,8 @@ final class TimedAppends {
     /** Nodes take the same step a round or two apart, so that it ends at slightly different times. */
     private static final long STEP_SLACK_MS = 3_000;
 
-    /** Half of a deadline's 14 s, and the 3 s by which a writer's figure runs ahead between two readings. */
-    private static final long HALF_SPEED_EARLY_MS = 10_000;
+    /** Half of the 12 s that a writer waits at least, and the 2 s by which its figure runs ahead between two readings. */
+    private static final long HALF_SPEED_EARLY_MS = 8_000;
 
     private final KafkaLayout layout;
     private final Supplier<SteeredTime> time;

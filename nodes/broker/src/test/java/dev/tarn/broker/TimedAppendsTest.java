@@ -33,12 +33,14 @@ class TimedAppendsTest {
         stream.close();
     }
 
+    /** S1893. The writer's clock may be a fifth faster than the log's. */
     @Test
     void aWriteIsRefusedOnceItsWriterHasGivenItUp() {
         long sentMs = 50 * MINUTE;
         long deadline = AppendDeadlines.timestamp(sentMs);
-        stream.append(sentMs + 13_000, ClockSteps.NONE, deadline);
-        assertThatThrownBy(() -> stream.append(sentMs + Log.STREAM_PATIENCE_MS - 1_000, ClockSteps.NONE, deadline))
+        stream.append(sentMs + 10_900, ClockSteps.NONE, deadline);
+        assertThatThrownBy(
+                        () -> stream.append(sentMs + Log.STREAM_PATIENCE_MS * 4 / 5 - 1_000, ClockSteps.NONE, deadline))
                 .isInstanceOf(PolicyViolationException.class);
         assertThat(stream.skips()).hasSize(1);
     }
@@ -47,8 +49,8 @@ class TimedAppendsTest {
     void aDeadlineLastsNoLongerWhileTheTimeIsBeingPutBack() {
         stream.time.correctTo(-60 * MINUTE);
         long deadline = AppendDeadlines.timestamp(stream.time.milliseconds());
-        stream.append(7_000, ClockSteps.NONE, deadline);
-        assertThatThrownBy(() -> stream.append(14_000, ClockSteps.NONE, deadline))
+        stream.append(5_000, ClockSteps.NONE, deadline);
+        assertThatThrownBy(() -> stream.append(11_000, ClockSteps.NONE, deadline))
                 .isInstanceOf(PolicyViolationException.class);
     }
 

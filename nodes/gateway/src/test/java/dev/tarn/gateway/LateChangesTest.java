@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Spill;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -246,6 +247,43 @@ class LateChangesTest {
             try (Socket waits = TestGateway.send(roomy.redisPort, pipeline + command("QUIT"))) {
                 assertThat(answer(waits).lines()).hasSize(5001).containsOnly("+OK");
             }
+        }
+    }
+
+    /** S1892. The connection is in use, and the gateway stands still for less than any of its limits. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWriteIsDatedBackToBeforeACloseThatAPipelineMayHide() throws Exception {
+        try (TestGateway roomy = new TestGateway(100, Duration.ofMinutes(1), 64 << 20);
+                SocketChannel caller =
+                        SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), roomy.redisPort))) {
+            roomy.seesClosing = true;
+            caller.write(ISO_8859_1.encode(command("SET", "blobs:k", "first")));
+            assertThat(caller.socket().getInputStream().readNBytes(5))
+                    .asString()
+                    .isEqualTo("+OK\r\n");
+            CallerSocket peer = roomy.datasets.lastWriter;
+            assertThat(peer.doubtMs()).isZero();
+
+            CompletableFuture<Void> woken = roomy.freeze();
+            caller.configureBlocking(false);
+            caller.write(
+                    ISO_8859_1.encode(command("SET", "blobs:k", "o".repeat(200)).repeat(5000)));
+            caller.shutdownOutput();
+            long closedNanos = System.nanoTime();
+            Thread.sleep(50);
+
+            long sinceMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedNanos);
+            assertThat(peer.doubtMs()).as("how far a write is dated back").isGreaterThanOrEqualTo(sinceMs);
+            assertThat(peer.refusalUnlessSeen()).as("a dataset's change").isPresent();
+            woken.complete(null);
+            await("the gateway's sight of the close").until(() -> {
+                long goneMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedNanos);
+                boolean isCovered = peer.doubtMs() >= goneMs;
+                boolean isSeen = peer.refusalIfGone().isPresent();
+                assertThat(isCovered || isSeen).isTrue();
+                return isSeen;
+            });
         }
     }
 

@@ -256,7 +256,7 @@ final class MemoryDatasets implements Datasets, Management {
 
     @Override
     public synchronized CompletableFuture<WriteCounter.Watch> watch(
-            String name, Function<Dataset, List<byte[]>> keys, Session session) {
+            String name, Function<Dataset, List<WriteCounter.Planned>> keys, Session session) {
         codec(name);
         Dataset dataset = known(name);
         var _ = keys.apply(dataset);

@@ -6,19 +6,18 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a batch out of the log's further attempts once its caller has gone. Thread-safe. */
 final class Recall {
     private final Supplier<Optional<TarnException>> refusal;
-    private final LongSupplier doubtMs;
+    private final @Nullable RemoteCaller caller;
     private final Dataset dataset;
     private volatile boolean recalled;
 
-    Recall(Supplier<Optional<TarnException>> refusal, LongSupplier doubtMs, Dataset dataset) {
-        this.doubtMs = doubtMs;
+    Recall(Supplier<Optional<TarnException>> refusal, @Nullable RemoteCaller caller, Dataset dataset) {
+        this.caller = caller;
         this.refusal = refusal;
         this.dataset = dataset;
     }
@@ -37,7 +36,7 @@ final class Recall {
 
             @Override
             public long doubtMs() {
-                return recalled ? 0 : doubtMs.getAsLong();
+                return recalled || caller == null ? 0 : caller.doubtMs();
             }
 
             @Override

@@ -36,6 +36,10 @@ public final class WriteCounter {
 
     private static final long PAUSE_MS = 200;
 
+    /** A write to come, for which replicas reserve room. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Planned(byte[] key, int valueBytes) {}
+
     /** Replicas note what each write of some keys finds. */
     public interface Watch {
         /** As it was when the watch began. */
@@ -63,12 +67,12 @@ public final class WriteCounter {
      * Send the writes once this has completed. They are counted in the version that the region serves, or in the session's if that
      * is newer, and the session then keeps to that version.
      */
-    public CompletableFuture<Watch> watch(String name, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<Watch> watch(String name, Function<Dataset, List<Planned>> keys, Session session) {
         return watch(name, keys, session, loop.nowMs() + PATIENCE_MS);
     }
 
     private CompletableFuture<Watch> watch(
-            String name, Function<Dataset, List<byte[]>> keys, Session session, long retryUntilMs) {
+            String name, Function<Dataset, List<Planned>> keys, Session session, long retryUntilMs) {
         return control.syncFor(name, TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
             Dataset dataset = States.requireDataset(state, name, 0);
             int[] none = {};
@@ -109,14 +113,15 @@ public final class WriteCounter {
         private final KeyPlacement placement;
         private final Map<Integer, PartitionWatch> partitions = new TreeMap<>();
 
-        OpenWatch(ClusterState state, Dataset dataset, long version, List<byte[]> keys) {
+        OpenWatch(ClusterState state, Dataset dataset, long version, List<Planned> keys) {
             this.dataset = dataset;
             int doublings = Partitions.readDoublings(dataset);
             placement = KeyPlacement.of(dataset.getSpec(), doublings);
             Map<Integer, WatchKeys.Builder> calls = new TreeMap<>();
-            for (byte[] key : keys) {
-                calls.computeIfAbsent(placement.partition(key), partition -> WatchKeys.newBuilder())
-                        .addKeys(ByteString.copyFrom(key));
+            for (Planned write : keys) {
+                calls.computeIfAbsent(placement.partition(write.key()), partition -> WatchKeys.newBuilder())
+                        .addKeys(ByteString.copyFrom(write.key()))
+                        .addWriteBytes(write.valueBytes());
             }
             calls.forEach((partition, call) -> {
                 call.setDatasetId(dataset.getId())

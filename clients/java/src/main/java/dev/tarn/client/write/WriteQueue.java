@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * batch is sent on its caller's thread, and otherwise on the loop.
  */
 final class WriteQueue {
-    static final long SENT_BYTES = 64 << 20;
+    static final long MOST_SENT_BYTES = 64 << 20;
     /** Outlasts a failover of the log. */
     static final long PATIENCE_MS = 10_000;
 
@@ -60,6 +61,8 @@ final class WriteQueue {
     private static final int PASSING_WRITES = 20_000;
 
     private static final int REFUSALS_PER_TURN = 256;
+    /** What the thirty or so objects of a batch take until its save, beside its writes. */
+    private static final long BATCH_BYTES = 1 << 10;
     /** Stands in for the size of a batch that can't be encoded yet. */
     private static final long UNENCODED_BYTES = 4 << 10;
 
@@ -154,6 +157,7 @@ final class WriteQueue {
     private final Lifetime lifetime;
     private final LongSupplier controllersHeardMs;
     private final long maxWaitingBytes;
+    private final long maxSentBytes;
     private final long mostRoomBytes;
     /** Only those that hold something or were busy, since callers can make up names. */
     private final Map<String, Lane> lanes = new HashMap<>();
@@ -168,8 +172,10 @@ final class WriteQueue {
         this.controllersHeardMs = controllersHeardMs;
         this.loop = loop;
         this.lifetime = lifetime;
-        // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
-        maxWaitingBytes = Longs.constrainToRange(heapBytes / 12, Limits.REQUEST_BYTES, MOST_WAITING_BYTES);
+        // Millions of waiting writes swamp the collector. One partition's share may always be sent, which room() relies
+        // on.
+        maxWaitingBytes = Math.min(heapBytes / 12, MOST_WAITING_BYTES);
+        maxSentBytes = Longs.constrainToRange(heapBytes / 12, Limits.UNSAVED_PARTITION_BYTES, MOST_SENT_BYTES);
         mostRoomBytes = heapBytes / 32;
     }
 
@@ -178,7 +184,7 @@ final class WriteQueue {
         if (writes != null && writes.size() == 0) {
             return batch.send(writes, batch.way(), index -> {});
         }
-        long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
+        long bytes = writes == null ? UNENCODED_BYTES : writes.bytes() + BATCH_BYTES;
         boolean ready = batch.isReady();
         Lane lane;
         KeyTurns.Ticket ticket;
@@ -224,7 +230,7 @@ final class WriteQueue {
                 || (lane.sentBytes <= Math.min(mostRoomBytes, lane.endedInLastSecond(loop.nowMs()))
                         && lane.waitingBytes == 0
                         && lane.fullPartitions == 0
-                        && sentBytes <= SENT_BYTES);
+                        && sentBytes <= maxSentBytes);
     }
 
     /** Refuses the waiters. The lifetime must have ended, so that no more come. */
@@ -377,20 +383,22 @@ final class WriteQueue {
                 }
             }
         }
-        return sentBytes <= SENT_BYTES || lane.sentBytes <= OWN_BYTES;
+        return sentBytes <= maxSentBytes || lane.sentBytes <= OWN_BYTES;
     }
 
     private KeyTurns.Ticket take(Lane lane, Batch batch, EncodedWrites writes) {
         for (int i = 0; i < writes.size(); i++) {
             count(lane, writes.partitions[i], writes.bytes(i));
         }
+        countInAll(lane, writes.size() == 0 ? 0 : BATCH_BYTES);
         return lane.turns.enter(batch.way(), writes, loop.nowMs());
     }
 
     /** A batch that waits for its turn at a key counts as sent, and is refused alone if that comes too late. */
     private CompletableFuture<WriteResult> send(
             Lane lane, Batch batch, EncodedWrites writes, KeyTurns.Ticket ticket, long sinceMs) {
-        IntConsumer ended = index -> ended(lane, ticket, writes, index);
+        AtomicInteger open = new AtomicInteger(writes.size());
+        IntConsumer ended = index -> ended(lane, ticket, writes, index, open.decrementAndGet() == 0 ? BATCH_BYTES : 0);
         KeyTurns.Wait wait = ticket.waits;
         if (wait == null) {
             CompletableFuture<WriteResult> result = batch.send(writes, ticket.via, ended);
@@ -416,9 +424,11 @@ final class WriteQueue {
         var unused = ticket.own.released().thenRun(() -> ticket.released.complete(null));
     }
 
-    private synchronized void ended(Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index) {
+    private synchronized void ended(
+            Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index, long batchBytes) {
         lane.turns.leave(ticket, writes, index);
-        lane.noteEnded(writes.bytes(index), loop.nowMs());
+        lane.noteEnded(writes.bytes(index) + batchBytes, loop.nowMs());
+        countInAll(lane, -batchBytes);
         count(lane, writes.partitions[index], -writes.bytes(index));
         tidy(lane);
     }
@@ -427,6 +437,10 @@ final class WriteQueue {
         long after = lane.sentByPartition.merge(partition, bytes, Long::sum);
         lane.fullPartitions +=
                 Boolean.compare(after > Limits.UNSAVED_PARTITION_BYTES, after - bytes > Limits.UNSAVED_PARTITION_BYTES);
+        countInAll(lane, bytes);
+    }
+
+    private void countInAll(Lane lane, long bytes) {
         lane.sentBytes += bytes;
         sentBytes += bytes;
     }

@@ -1,5 +1,6 @@
 package dev.tarn.client.write;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.Lifetime;
@@ -35,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -52,11 +52,17 @@ public final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal,
-            LongSupplier doubtMs,
+            @Nullable RemoteCaller caller,
             Way way,
-            Log.@Nullable Ends positions) {}
+            Log.@Nullable Ends positions) {
+        /** The encoder holds the caller's own writes, which can take many times what the queue counts for them. */
+        Request encoded() {
+            return new Request(name, List.of(), NO_ENCODER, session, lastRefusal, caller, way, positions);
+        }
+    }
 
     private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
+    private static final Function<Dataset, List<Write>> NO_ENCODER = dataset -> List.of();
     private static final int PACKERS = 64;
 
     /** The quota may be raised meanwhile. */
@@ -74,6 +80,7 @@ public final class Writer {
     private final LossNews losses;
     private final WriteQueue queue;
     private final Gatherer gatherer;
+    private final CallerOrder callers;
     private final WriteDebts debts = new WriteDebts();
     private final AtomicLong sequences = new AtomicLong();
     private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
@@ -90,6 +97,7 @@ public final class Writer {
         plain = Way.plain(log);
         this.control = control;
         this.commands = commands;
+        callers = new CallerOrder(loop);
         losses = new LossNews(loop, log, control, lifetime);
         queue = new WriteQueue(
                 loop,
@@ -101,17 +109,35 @@ public final class Writer {
 
     public CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, () -> 0, plain, null));
+        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, null, plain, null));
     }
 
     public CompletableFuture<WriteResult> write(
             String name,
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
-            Supplier<Optional<TarnException>> lastRefusal,
-            LongSupplier doubtMs,
-            Log.@Nullable Ends positions) {
-        return submit(new Request(name, List.of(), encoder, session, lastRefusal, doubtMs, plain, positions));
+            Supplier<Optional<TarnException>> lastRefusal) {
+        return submit(new Request(name, List.of(), encoder, session, lastRefusal, null, plain, null));
+    }
+
+    public CompletableFuture<WriteResult> write(
+            String name,
+            Function<Dataset, List<Write>> encoder,
+            Session session,
+            RemoteCaller caller,
+            Log.Ends positions) {
+        Request request =
+                new Request(name, List.of(), encoder, session, caller::refusalIfGone, caller, plain, positions);
+        return submitUntilSent(request, caller, loop.nowMs() + WriteQueue.PATIENCE_MS);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only that instance says that the batch was held back.
+    private CompletableFuture<WriteResult> submitUntilSent(Request request, RemoteCaller caller, long deadlineMs) {
+        return submit(request)
+                .thenCompose(result -> result.failure() == CallerOrder.HELD_BACK && loop.nowMs() < deadlineMs
+                        ? lifetime.bound(callers.sighting(caller, deadlineMs))
+                                .thenCompose(unused -> submitUntilSent(request, caller, deadlineMs))
+                        : completedFuture(result));
     }
 
     /** For a sequence. {@code inTurn} is asked once nothing else keeps the batch from the log, and may refuse it */
@@ -119,7 +145,7 @@ public final class Writer {
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
         Supplier<Optional<TarnException>> halted =
                 () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
-        return submit(new Request(name, List.of(), encoder, null, halted, () -> 0, way, null));
+        return submit(new Request(name, List.of(), encoder, null, halted, null, way, null));
     }
 
     public WriteSequence sequence(String name) {
@@ -183,11 +209,11 @@ public final class Writer {
 
     private CompletableFuture<EncodedWrites> prepare(
             Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
-        Dataset known = known(request.name());
-        if (early != null && known != null && known.getId() == early.dataset.getId() && isOpenFor(early, known)) {
-            return completedFuture(early);
+        if (early != null) {
+            Dataset now = States.requireDataset(control.state(), request.name(), early.dataset.getId());
+            return isOpenFor(early, now) ? completedFuture(early) : openStream(early, deadlineMs);
         }
-        EncodedWrites writes = tryEncode(request, known);
+        EncodedWrites writes = tryEncode(request, known(request.name()));
         CompletableFuture<EncodedWrites> encoded = writes != null
                 ? completedFuture(writes)
                 : synced.thenCompose(done -> register(
@@ -309,7 +335,6 @@ public final class Writer {
             IntConsumer ended,
             @Nullable ObjIntConsumer<WriteResult> each) {
         Session session = request.session();
-        Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = (writes.areOfFeeds()
                         ? WriteRefusals.of(control.state(), request.name())
                         : WriteRefusals.ofPlainWrites(control.state(), request.name()))
@@ -318,11 +343,7 @@ public final class Writer {
                 .or(control::logLost)
                 .or(request.lastRefusal())
                 .orElse(null);
-        if (refusal == null && WriteDebts.quota(writes.dataset) > 0) {
-            debts.add(writes.dataset, writes.bytes(), loop.nowMs());
-        }
         Outcomes outcomes = new Outcomes(writes.size(), each);
-        Recall recall = new Recall(request.lastRefusal(), request.doubtMs(), writes.dataset);
         Log.Ends ends = (index, offset, failure) -> {
             try {
                 ended.accept(index);
@@ -343,22 +364,37 @@ public final class Writer {
                 outcomes.end(index, unsound);
             }
         };
-        if (refusal == null && request.way().order == null && via.order == null && !writes.hasWindows()) {
+        RemoteCaller caller = request.caller();
+        if (refusal == null && caller == null) {
+            appendAll(writes, request, via, ends);
+        } else if (refusal != null
+                || !callers.sendUnlessOvertaken(
+                        requireNonNull(caller), writes, () -> appendAll(writes, request, via, ends))) {
+            for (int i = 0; i < writes.size(); i++) {
+                ends.ended(i, -1, refusal != null ? refusal : CallerOrder.HELD_BACK);
+            }
+        }
+        return outcomes.result;
+    }
+
+    private void appendAll(EncodedWrites writes, Request request, Way via, Log.Ends ends) {
+        Topic topic = Topic.stream(writes.dataset);
+        if (WriteDebts.quota(writes.dataset) > 0) {
+            debts.add(writes.dataset, writes.bytes(), loop.nowMs());
+        }
+        if (request.way().order == null && via.order == null && !writes.hasWindows()) {
             via.log.appendAll(
                     topic,
                     writes.partitions,
                     writes::takeRecord,
-                    request.lastRefusal().equals(NO_REFUSAL) ? ends : recall.around(ends));
+                    request.lastRefusal().equals(NO_REFUSAL)
+                            ? ends
+                            : new Recall(request.lastRefusal(), request.caller(), writes.dataset).around(ends));
         } else {
             for (int i = 0; i < writes.size(); i++) {
-                ends.await(
-                        i,
-                        refusal == null
-                                ? append(request.way(), via, topic, writes, i)
-                                : CompletableFuture.failedFuture(refusal));
+                ends.await(i, append(request.way(), via, topic, writes, i));
             }
         }
-        return outcomes.result;
     }
 
     /** A log that has lost records gives their offsets out again, until its replicas have halted. */
@@ -377,7 +413,7 @@ public final class Writer {
         private final ObjIntConsumer<WriteResult> each;
 
         Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
-            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, () -> 0, plain, null);
+            request = new Request(name, List.of(), NO_ENCODER, null, NO_REFUSAL, null, plain, null);
             this.encoded = encoded;
             this.each = each;
         }
@@ -417,7 +453,7 @@ public final class Writer {
         private final CompletableFuture<?> synced;
 
         Call(Request request, @Nullable EncodedWrites encoded) {
-            this.request = request;
+            this.request = encoded == null ? request : request.encoded();
             this.encoded = encoded;
             synced =
                     encoded == null ? control.syncFor(request.name(), CommandSender.TIMEOUT_MS) : completedFuture(null);
@@ -445,7 +481,7 @@ public final class Writer {
 
         @Override
         public CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended) {
-            return Writer.this.send(writes, request, via, ended, null);
+            return Writer.this.send(writes, request.encoded(), via, ended, null);
         }
     }
 }

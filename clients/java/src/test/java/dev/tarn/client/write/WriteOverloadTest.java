@@ -2,6 +2,7 @@ package dev.tarn.client.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.FakeCluster;
@@ -19,6 +20,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -163,7 +165,8 @@ class WriteOverloadTest {
         loop.runFor(10);
         offer("quiet", 20, 10, COLD);
         finishAfter(10);
-        assertThat(log.mostBytes).isBetween(WriteQueue.SENT_BYTES * 9 / 10, WriteQueue.SENT_BYTES + (1 << 20));
+        assertThat(log.mostBytes)
+                .isBetween(WriteQueue.MOST_SENT_BYTES * 9 / 10, WriteQueue.MOST_SENT_BYTES + (1 << 20));
         assertThat(calls(call -> call.keys.contains(COLD)))
                 .hasSize(200)
                 .allMatch(call -> call.saved() && call.tookMs() <= FarLog.SAVE_MS);
@@ -262,8 +265,17 @@ class WriteOverloadTest {
                 client.admin().state().getDatasetsOrThrow("d"),
                 List.of(Write.put(HOT, new byte[4 << 20])),
                 record -> record);
+        WriteQueue.Batch neverSaved = neverSaved(writes, sent);
+        for (int round = 1; round <= 2000; round++) {
+            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), () -> 0, 0);
+            IntStream.range(0, 16).parallel().forEach(i -> queue.submit("d", neverSaved));
+            assertThat(sent).hasValue(4L * round);
+        }
+    }
+
+    private WriteQueue.Batch neverSaved(EncodedWrites writes, AtomicLong sent) {
         Way plain = Way.plain(cluster.log);
-        WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
+        return new WriteQueue.Batch() {
             @Override
             public Way way() {
                 return plain;
@@ -290,11 +302,43 @@ class WriteOverloadTest {
                 return new CompletableFuture<>();
             }
         };
-        for (int round = 1; round <= 2000; round++) {
-            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), () -> 0, 0);
-            IntStream.range(0, 16).parallel().forEach(i -> queue.submit("d", neverSaved));
-            assertThat(sent).hasValue(4L * round);
+    }
+
+    /** H1917. Neither the caller's values nor more than its share of a small heap stay in a client while the log stalls. */
+    @Test
+    void aStallKeepsNoMoreThanTheQueueCounts() {
+        cluster.changeDataset("d", dataset -> dataset.setStreamed(true));
+        loop.runFor(10);
+        List<WeakReference<Write>> given = new ArrayList<>();
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            results.add(writeAndForget(given));
         }
+        await().until(() -> {
+            System.gc();
+            return given.stream().allMatch(write -> write.get() == null);
+        });
+        assertThat(results).noneMatch(CompletableFuture::isDone);
+
+        long heapBytes = 256 << 20;
+        for (int valueBytes : List.of(15_000, 200)) {
+            EncodedWrites writes = new EncodedWrites(
+                    client.admin().state().getDatasetsOrThrow("d"),
+                    List.of(Write.put(HOT, new byte[valueBytes])),
+                    record -> record);
+            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), () -> 0, heapBytes);
+            long taken = 0;
+            while (!queue.submit("d", neverSaved(writes, new AtomicLong())).isDone()) {
+                taken++;
+            }
+            assertThat(taken * (valueBytes + 1_000)).isBetween(heapBytes / 12, heapBytes / 6);
+        }
+    }
+
+    private CompletableFuture<WriteResult> writeAndForget(List<WeakReference<Write>> given) {
+        Write write = Write.put(HOT, new byte[4 << 20]);
+        given.add(new WeakReference<>(write));
+        return client.raw("d").writeAsync(List.of(write));
     }
 
     @Test

@@ -43,7 +43,6 @@ public abstract class CallerConnection<R> {
     /** Short requests grow a hundredfold as they are decoded, so while memory is tight, room is asked for after so many bytes. */
     private static final int TIGHT_STEP_BYTES = 256;
 
-    private static final long BACKLOG_CHECK_MS = 5;
     /** As much as one burst from a socket, since all that is decoded together shares a turn. */
     private static final long REPLAY_BYTES = 1 << 20;
 
@@ -328,7 +327,7 @@ public abstract class CallerConnection<R> {
 
     private void beginBacklog() {
         if (mayPipeline(sizes.size())) {
-            long periodMs = BACKLOG_CHECK_MS + 2 * peer.roundTripMs();
+            long periodMs = peer.checkPeriodMs();
             peer.hiddenClose.beginBacklog(periodMs);
             watchBacklog(periodMs);
         }
@@ -581,6 +580,7 @@ public abstract class CallerConnection<R> {
             if (peer.hiddenClose.isBacklogNew()) {
                 beginBacklog();
             }
+            peer.judgedInput();
             // Not passed on: a decoder with half a request would ask for more input while reading is paused.
             advance();
         }

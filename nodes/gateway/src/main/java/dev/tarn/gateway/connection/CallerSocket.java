@@ -1,5 +1,6 @@
 package dev.tarn.gateway.connection;
 
+import dev.tarn.client.write.RemoteCaller;
 import dev.tarn.gateway.http.HttpReply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -17,20 +18,33 @@ import org.jspecify.annotations.Nullable;
  * The other end of a connection. On Linux it asks the kernel, which goes on listening while the gateway is frozen or has
  * stopped reading. Any thread may call.
  */
-public class CallerSocket {
+public class CallerSocket implements RemoteCaller {
     private static final int TCP_ESTABLISHED = 1;
     /** The kernel counts in ticks of up to this. */
     private static final long TICK_MS = 10;
 
-    final HiddenClose hiddenClose = new HiddenClose();
+    private static final long LEAST_CHECK_MS = 5;
+
+    final HiddenClose hiddenClose;
 
     private final SocketChannel channel;
     private final @Nullable TlsInput tls;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+    private volatile long judgedBytes;
 
     public CallerSocket(SocketChannel channel) {
         this.channel = channel;
         tls = TlsInput.of(channel);
+        // It may have waited for any time to be accepted. Until something is sent, the kernel counts from the
+        // handshake.
+        EpollTcpInfo info = info();
+        long ageMs = info == null ? 0 : info.lastDataSent() + TICK_MS;
+        hiddenClose = new HiddenClose(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs), checkPeriodMs());
+    }
+
+    /** Says that {@link #hiddenClose} has judged all that was read so far. */
+    void judgedInput() {
+        judgedBytes = tls == null ? hiddenClose.readBytes() : tls.decryptedBytes();
     }
 
     /** Whether only reading can show a close. */
@@ -52,6 +66,7 @@ public class CallerSocket {
     }
 
     /** A caller that has given up may since have sent its change elsewhere, and then a newer one. */
+    @Override
     public Optional<TarnException> refusalIfGone() {
         OptionalLong deadline = deadlineNanos;
         if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() >= 0) {
@@ -75,19 +90,27 @@ public class CallerSocket {
     }
 
     /**
-     * For how long a close may have lain among unread bytes. Nothing follows a close, so the caller still waited just before its
-     * latest bytes came. Ask this before {@link #refusalIfGone}.
+     * A close can wait behind a backlog in the caller's kernel, or among bytes that are not decrypted. Nothing follows a close, so in the
+     * second case the caller still waited just before its latest bytes came.
      */
+    @Override
     public long doubtMs() {
+        long judged = judgedBytes;
+        long doubtMs = hiddenClose.doubtMs(TcpCounters.receivedBytes(channel) - judged);
         EpollTcpInfo info = hasUnreadTls() ? info() : null;
-        return info == null ? 0 : info.lastDataRecv() + TICK_MS;
+        return info == null ? doubtMs : Math.max(doubtMs, info.lastDataRecv() + TICK_MS);
+    }
+
+    @Override
+    public void lookAgain() {
+        hiddenClose.lookAgain();
     }
 
     /** For a change of a dataset. Unlike a write, it can't be dated back by {@link #doubtMs}. */
     public Optional<TarnException> refusalUnlessSeen() {
-        boolean unread = hasUnreadTls();
+        boolean inDoubt = doubtMs() > 0;
         return refusalIfGone()
-                .or(() -> unread
+                .or(() -> inDoubt
                         ? Optional.of(
                                 TarnException.remote(
                                         ErrorCode.OVERLOADED,
@@ -107,10 +130,10 @@ public class CallerSocket {
         return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(silentMs);
     }
 
-    /** 0 if it isn't known. */
-    long roundTripMs() {
+    /** Over two round trips, within which a reply to a closed socket draws a reset. */
+    final long checkPeriodMs() {
         EpollTcpInfo info = info();
-        return info == null ? 0 : TimeUnit.MICROSECONDS.toMillis(info.rtt());
+        return LEAST_CHECK_MS + (info == null ? 0 : 2 * TimeUnit.MICROSECONDS.toMillis(info.rtt()));
     }
 
     private @Nullable EpollTcpInfo info() {

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * doesn't show it while a backlog waits to be read. The caller is known to have been there once that backlog has run dry, once
  * more has come than kernels hold, or once a reply has drawn no reset.
  *
- * <p>Any thread may ask {@link #isAssumed}. The rest is for the connection's event loop.
+ * <p>{@link #doubtMs} is what keeps an abandoned write from landing on a newer one. The times here only say when to read on, so that
+ * the doubt stays short. Thread-safe.
  */
 final class HiddenClose {
     private static final long POSSIBLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -22,32 +23,78 @@ final class HiddenClose {
     /** Reading for so many outlasts what a closed socket still had to send. */
     private static final int DRAIN_CHECKS = 50;
 
-    private volatile boolean backlog;
-    private volatile long assumedFromNanos;
+    private boolean backlog;
+    private boolean looksAgain;
+    private long assumedFromNanos;
+    private long periodNanos;
 
+    /** When the caller was last known to be there. */
+    private long thereNanos;
+    /** The earliest reply since then, which could still draw a reset. */
+    private long probedNanos;
+
+    /** When the gateway last learned such a thing. */
     private long seenNanos;
-    private long slackNanos;
     /** A connection may have waited for any time to be accepted. */
     private long repliedNanos = System.nanoTime() - POSSIBLE_NANOS;
 
+    private boolean hasReplied;
     private long repliedBeforeCheckNanos;
+    private long readBytes;
     private long bytes;
+    private long drainingFromNanos;
     private long drainedBytes;
     private int drainedChecks;
     private int quietChecks;
     private boolean stoppedReading;
 
+    /** @param periodMs as for {@link #beginBacklog} */
+    HiddenClose(long connectedNanos, long periodMs) {
+        thereNanos = connectedNanos;
+        probedNanos = connectedNanos;
+        periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMs);
+    }
+
+    /** @param unjudgedBytes what the kernel has taken since {@link #isBacklogNew} was last heeded, which may be the start of one */
+    synchronized long doubtMs(long unjudgedBytes) {
+        if (!backlog && unjudgedBytes < BACKLOG_BYTES) {
+            return 0;
+        }
+        long nowNanos = System.nanoTime();
+        heedReplies(nowNanos);
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos - thereNanos) + 1;
+    }
+
+    private void heedReplies(long nowNanos) {
+        if (hasReplied && nowNanos - probedNanos >= periodNanos) {
+            wasThere(nowNanos - repliedNanos >= periodNanos ? repliedNanos : probedNanos);
+            probedNanos = repliedNanos;
+        }
+    }
+
+    private void wasThere(long nanos) {
+        if (nanos - thereNanos > 0) {
+            thereNanos = nanos;
+        }
+    }
+
     /** Whether the rest must be read before anything more is changed. */
-    boolean isPossible() {
-        return backlog && System.nanoTime() - seenNanos >= POSSIBLE_NANOS;
+    synchronized boolean isPossible() {
+        return backlog && (looksAgain || System.nanoTime() - seenNanos >= POSSIBLE_NANOS);
+    }
+
+    /** Makes {@link #isPossible} true until the backlog has been drained. */
+    synchronized void lookAgain() {
+        looksAgain = backlog;
     }
 
     /** Whether the gateway has read nothing for so long that the caller counts as gone, until it is seen again. */
-    boolean isAssumed() {
+    synchronized boolean isAssumed() {
         return backlog && System.nanoTime() - assumedFromNanos >= 0;
     }
 
-    void read(long count) {
+    synchronized void read(long count) {
+        readBytes += count;
         bytes += count;
         drainedBytes += count;
         if (backlog && drainedBytes >= DRAIN_BYTES) {
@@ -55,51 +102,61 @@ final class HiddenClose {
         }
     }
 
+    synchronized long readBytes() {
+        return readBytes;
+    }
+
     /** The socket isn't read while input comes from the {@link Spill}, so a new backlog may build up. */
-    void replayed(long count) {
+    synchronized void replayed(long count) {
         bytes += backlog ? 0 : count;
     }
 
-    void stoppedReading() {
+    synchronized void stoppedReading() {
         stoppedReading = true;
-        drainedBytes = 0;
-        drainedChecks = 0;
+        drainAnew();
     }
 
-    void replied() {
-        repliedNanos = System.nanoTime();
+    synchronized void replied() {
+        long nowNanos = System.nanoTime();
+        heedReplies(nowNanos);
+        if (probedNanos - thereNanos <= 0) {
+            probedNanos = nowNanos;
+        }
+        repliedNanos = nowNanos;
+        hasReplied = true;
         bytes = backlog ? bytes : 0;
     }
 
-    boolean isUnwatchedForLong() {
+    synchronized boolean isUnwatchedForLong() {
         return !backlog && System.nanoTime() - repliedNanos >= POSSIBLE_NANOS;
     }
 
-    boolean isBacklogNew() {
+    synchronized boolean isBacklogNew() {
         return !backlog && bytes >= BACKLOG_BYTES;
     }
 
     /** {@link #check} must follow with this period, which is over two round trips, until it returns false. */
-    void beginBacklog(long periodMs) {
-        slackNanos = TimeUnit.MILLISECONDS.toNanos(4 * periodMs);
+    synchronized void beginBacklog(long periodMs) {
+        periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMs);
         seenNanos = repliedNanos;
-        assumedFromNanos = System.nanoTime() + ASSUMED_NANOS + slackNanos;
+        assumedFromNanos = assumedFrom(System.nanoTime());
         repliedBeforeCheckNanos = repliedNanos;
         bytes = 0;
-        drainedBytes = 0;
-        drainedChecks = 0;
+        drainAnew();
         quietChecks = 0;
         backlog = true;
     }
 
     /** Returns whether there may still be a backlog. */
-    boolean check(boolean reading) {
+    synchronized boolean check(boolean reading) {
         if (reading && !isAssumed()) {
-            assumedFromNanos = System.nanoTime() + ASSUMED_NANOS + slackNanos;
+            assumedFromNanos = assumedFrom(System.nanoTime());
         }
         // One quiet check is not enough, since the gateway may have stood still since the last.
         quietChecks = stoppedReading || bytes >= BACKLOG_BYTES ? 0 : quietChecks + 1;
-        if (!stoppedReading && ++drainedChecks == DRAIN_CHECKS) {
+        if (stoppedReading) {
+            drainAnew();
+        } else if (++drainedChecks == DRAIN_CHECKS) {
             drained();
         }
         seen(repliedBeforeCheckNanos);
@@ -107,11 +164,19 @@ final class HiddenClose {
         stoppedReading = !reading;
         bytes = 0;
         backlog = quietChecks < 2;
+        looksAgain &= backlog;
         return backlog;
     }
 
     private void drained() {
+        wasThere(drainingFromNanos);
         seen(System.nanoTime());
+        looksAgain = false;
+        drainAnew();
+    }
+
+    private void drainAnew() {
+        drainingFromNanos = System.nanoTime();
         drainedBytes = 0;
         drainedChecks = 0;
     }
@@ -119,10 +184,13 @@ final class HiddenClose {
     private void seen(long nanos) {
         if (nanos - seenNanos > 0) {
             seenNanos = nanos;
-            long fromNanos = nanos + ASSUMED_NANOS + slackNanos;
-            if (fromNanos - assumedFromNanos > 0) {
-                assumedFromNanos = fromNanos;
+            if (assumedFrom(nanos) - assumedFromNanos > 0) {
+                assumedFromNanos = assumedFrom(nanos);
             }
         }
+    }
+
+    private long assumedFrom(long nanos) {
+        return nanos + ASSUMED_NANOS + 4 * periodNanos;
     }
 }

@@ -45,6 +45,10 @@ final class TlsInput extends ChannelInboundHandlerAdapter {
         return tls.engine().isInboundDone();
     }
 
+    long decryptedBytes() {
+        return decryptedBytes;
+    }
+
     /** Ask this before {@link #isClosed}. */
     boolean hasUnreadBytes() {
         long decrypted = decryptedBytes;

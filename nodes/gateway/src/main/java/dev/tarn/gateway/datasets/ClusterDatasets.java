@@ -51,8 +51,7 @@ public record ClusterDatasets(TarnClient client, Admin admin, OverviewCache over
     @Override
     public CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
-        return client.raw(dataset)
-                .save(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone, peer::doubtMs);
+        return client.raw(dataset).save(current -> writes.apply(DatasetCodec.of(current)), session, peer);
     }
 
     @Override
@@ -97,7 +96,7 @@ public record ClusterDatasets(TarnClient client, Admin admin, OverviewCache over
 
     @Override
     public CompletableFuture<WriteCounter.Watch> watch(
-            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+            String dataset, Function<Dataset, List<WriteCounter.Planned>> keys, Session session) {
         return client.counter().watch(dataset, keys, session);
     }
 

@@ -36,7 +36,8 @@ public interface Datasets {
     CompletableFuture<Changes> changes(String dataset, ChangeOptions options);
 
     /** See {@link WriteCounter#watch}. */
-    CompletableFuture<WriteCounter.Watch> watch(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
+    CompletableFuture<WriteCounter.Watch> watch(
+            String dataset, Function<Dataset, List<WriteCounter.Planned>> keys, Session session);
 
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);

@@ -60,7 +60,7 @@ public final class DeniedDatasets implements Datasets {
 
     @Override
     public CompletableFuture<WriteCounter.Watch> watch(
-            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+            String dataset, Function<Dataset, List<WriteCounter.Planned>> keys, Session session) {
         return unlessDenied(dataset, () -> datasets.watch(dataset, keys, session));
     }
 

@@ -47,7 +47,7 @@ public record MeteredDatasets(Datasets datasets, LongConsumer fetched) implement
 
     @Override
     public CompletableFuture<WriteCounter.Watch> watch(
-            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+            String dataset, Function<Dataset, List<WriteCounter.Planned>> keys, Session session) {
         return datasets.watch(dataset, keys, session);
     }
 

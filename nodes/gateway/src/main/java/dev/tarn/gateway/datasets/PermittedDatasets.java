@@ -47,7 +47,7 @@ public record PermittedDatasets(Datasets datasets, Keyring keyring, Supplier<Log
 
     @Override
     public CompletableFuture<WriteCounter.Watch> watch(
-            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+            String dataset, Function<Dataset, List<WriteCounter.Planned>> keys, Session session) {
         return require(login.get(), Right.WRITE, dataset).thenCompose(_ -> datasets.watch(dataset, keys, session));
     }
 

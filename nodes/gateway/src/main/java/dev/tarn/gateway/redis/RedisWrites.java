@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.client.write.WriteCounter.Planned;
 import dev.tarn.client.write.WriteCounter.Watch;
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Inputs;
@@ -63,6 +64,20 @@ record RedisWrites(
             Collection<String> fields,
             ToIntFunction<WriteCount> count) {}
 
+    private record Counted(RedisKey key, int valueBytes) {
+        /** A command that names fields has one key, and its other arguments make the value. */
+        static Counted of(RedisKey key, Collection<String> fields, RedisCommand command) {
+            return new Counted(
+                    key,
+                    fields.isEmpty()
+                            ? 0
+                            : command.arguments().stream()
+                                    .skip(1)
+                                    .mapToInt(word -> word.length)
+                                    .sum());
+        }
+    }
+
     private record Encoded(Change change, Function<DatasetCodec, List<Write>> writes) {}
 
     private record Saved(Change change, Map<Integer, Long> offsets) {}
@@ -78,24 +93,26 @@ record RedisWrites(
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
-        return watchCounted(parsed)
+        return watchCounted(commands, parsed)
                 .thenCompose(watches -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
                         .thenComposeAsync(encoded -> sendAll(encoded, watches, parser), parser));
     }
 
     /** By dataset: its watch, or why there is none. */
-    private CompletableFuture<Map<String, Object>> watchCounted(List<Object> parsed) {
-        Map<String, List<RedisKey>> counted = new LinkedHashMap<>();
-        for (Object one : parsed) {
-            if (one instanceof Change change && !change.counted().isEmpty()) {
-                counted.computeIfAbsent(change.dataset(), _ -> new ArrayList<>())
-                        .addAll(change.counted());
+    private CompletableFuture<Map<String, Object>> watchCounted(List<RedisCommand> commands, List<Object> parsed) {
+        Map<String, List<Counted>> counted = new LinkedHashMap<>();
+        for (int i = 0; i < parsed.size(); i++) {
+            if (parsed.get(i) instanceof Change change) {
+                for (RedisKey key : change.counted()) {
+                    counted.computeIfAbsent(change.dataset(), _ -> new ArrayList<>())
+                            .add(Counted.of(key, change.fields(), commands.get(i)));
+                }
             }
         }
         CompletableFuture<Map<String, Object>> watches = completedFuture(new HashMap<>());
         // In turn, so that one proof of a dataset's absence serves for all.
-        for (Map.Entry<String, List<RedisKey>> keys : counted.entrySet()) {
+        for (Map.Entry<String, List<Counted>> keys : counted.entrySet()) {
             watches = watches.thenCompose(all -> watch(keys.getKey(), keys.getValue())
                     .handle((watch, failure) -> {
                         all.put(keys.getKey(), failure == null ? watch : TarnException.from(failure));
@@ -106,13 +123,14 @@ record RedisWrites(
     }
 
     /** A bad key is left out, and fails its own command alone. */
-    private CompletableFuture<Watch> watch(String name, List<RedisKey> keys) {
-        Function<Dataset, List<byte[]>> encoded = dataset -> {
+    private CompletableFuture<Watch> watch(String name, List<Counted> writes) {
+        Function<Dataset, List<Planned>> encoded = dataset -> {
             DatasetCodec codec = DatasetCodec.of(dataset);
-            return keys.stream()
-                    .map(key -> RedisReplies.attempt(() -> key.encode(codec.keys())))
-                    .filter(byte[].class::isInstance)
-                    .map(byte[].class::cast)
+            return writes.stream()
+                    .map(write -> RedisReplies.attempt(
+                            () -> new Planned(write.key().encode(codec.keys()), write.valueBytes())))
+                    .filter(Planned.class::isInstance)
+                    .map(Planned.class::cast)
                     .toList();
         };
         return completedFuture(name).thenCompose(_ -> datasets.watch(name, encoded, sessions.get(name)));
@@ -274,7 +292,7 @@ record RedisWrites(
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
-        return watch(key.dataset(), List.of(key)).thenCompose(watch -> {
+        return watch(key.dataset(), List.of(Counted.of(key, names, command))).thenCompose(watch -> {
             DatasetCodec codec = DatasetCodec.of(watch.dataset());
             boolean mayGainAny = !codec.isBytes()
                     && names.stream()

@@ -27,15 +27,13 @@ final class WatchedKey {
     /** About what the key takes on the heap, and also each of its writes. */
     static final int OVERHEAD_BYTES = 512;
 
-    private static final long DROPPED = -1;
-
     private record Arrival(StreamEntry entry, LogClock chunkEnd) {}
 
     final ByteString key;
     final long version;
 
-    private final AtomicLong serversRoom;
-    private final AtomicLong bytes = new AtomicLong();
+    final KeyRoom room;
+
     private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
     /** The stream's position as each open watch began, lowest first. Only the loop uses it. */
     private final List<Long> watches = new ArrayList<>(1);
@@ -49,8 +47,18 @@ final class WatchedKey {
     WatchedKey(ByteString key, long version, AtomicLong serversRoom) {
         this.key = key;
         this.version = version;
-        this.serversRoom = serversRoom;
-        charge(OVERHEAD_BYTES + key.size());
+        room = new KeyRoom(serversRoom);
+        room.reserve(bytesOf(key));
+        room.hold(bytesOf(key));
+    }
+
+    static long bytesOf(ByteString key) {
+        return (long) OVERHEAD_BYTES + key.size();
+    }
+
+    /** Of one write, until it has been counted. */
+    static long bytesOfWrite(long keyBytes, long valueBytes) {
+        return OVERHEAD_BYTES + keyBytes + valueBytes;
     }
 
     void addWatch(long position) {
@@ -66,7 +74,7 @@ final class WatchedKey {
     }
 
     void add(StreamEntry entry, LogClock chunkEnd) {
-        if (charge(OVERHEAD_BYTES + entry.value().length)) {
+        if (room.hold(bytesOfWrite(key.size(), entry.value().length))) {
             arrivals.add(new Arrival(entry, chunkEnd));
         } else {
             drop();
@@ -75,12 +83,12 @@ final class WatchedKey {
 
     /** Gives its memory back. It counts nothing from then on. */
     void drop() {
-        serversRoom.addAndGet(Math.max(0, bytes.getAndSet(DROPPED)));
+        room.close();
         arrivals.clear();
     }
 
     boolean isDropped() {
-        return bytes.get() == DROPPED;
+        return room.isClosed();
     }
 
     /** Reads the row, unless an earlier watch has. Entries must be arriving already, so that none falls in between. */
@@ -105,21 +113,17 @@ final class WatchedKey {
                         begun.apply(next.entry, next.chunkEnd, codec).before());
             }
             arrivals.poll();
-            charge(-next.entry.value().length - (begun.beganAfter(next.entry.offset()) ? OVERHEAD_BYTES : 0));
+            room.hold(-next.entry.value().length
+                    - key.size()
+                    - (begun.beganAfter(next.entry.offset()) ? OVERHEAD_BYTES : 0));
         }
         Delta before = beforeOffset.get(write.getOffset());
         while (!beforeOffset.isEmpty() && beforeOffset.firstKey() < neededFrom) {
             beforeOffset.pollFirstEntry();
-            charge(-OVERHEAD_BYTES);
+            room.hold(-OVERHEAD_BYTES);
         }
         return before == null || isDropped()
                 ? Optional.empty()
                 : Optional.of(begun.count(before, write.getFieldsList(), codec));
-    }
-
-    /** False if it is dropped, or the server has no room left. */
-    private boolean charge(long more) {
-        return bytes.getAndUpdate(held -> held == DROPPED ? held : held + more) != DROPPED
-                && serversRoom.addAndGet(-more) >= 0;
     }
 }

@@ -44,21 +44,34 @@ public final class Watches {
     /** The stream shares the threads, and each key may take a read of the disk. */
     private static final int KEYS_PER_JOB = 128;
 
+    /** @param reserved for each key's writes */
     private record Watch(
-            HostedReplica replica, WatchedKeys owner, long from, Map<ByteString, WatchedKey> keys, Loop.Timer expiry) {
+            HostedReplica replica,
+            WatchedKeys owner,
+            long from,
+            Map<ByteString, WatchedKey> keys,
+            Map<ByteString, Long> reserved,
+            Loop.Timer expiry) {
         void close() {
             expiry.cancel();
-            keys.values().forEach(key -> owner.close(key, from));
+            keys.forEach((name, key) -> {
+                key.room.reserve(-reserved.getOrDefault(name, 0L));
+                owner.close(key, from);
+            });
         }
     }
 
     private final Resources resources;
     private final AtomicLong roomBytes;
+    /** No watch reserves this part. It is for others' writes to watched keys. */
+    private final long spareBytes;
+
     private final Map<Long, Watch> open = new HashMap<>();
 
     public Watches(Resources resources) {
         this.resources = resources;
-        roomBytes = new AtomicLong(resources.machine().heapBytes() / 8);
+        spareBytes = resources.machine().heapBytes() / 32;
+        roomBytes = new AtomicLong(resources.machine().heapBytes() / 8 + spareBytes);
     }
 
     /** Completes once the replica can count any write of the keys that is sent from then on. */
@@ -91,7 +104,16 @@ public final class Watches {
     }
 
     private Watch register(HostedReplica replica, WatchKeys call) {
-        if (roomBytes.get() < 2L * WatchedKey.OVERHEAD_BYTES * call.getKeysCount()) {
+        Map<ByteString, Long> reserved = new HashMap<>();
+        for (int i = 0; i < call.getKeysCount(); i++) {
+            long valueBytes = i < call.getWriteBytesCount() ? Integer.toUnsignedLong(call.getWriteBytes(i)) : 0;
+            reserved.merge(
+                    call.getKeys(i), WatchedKey.bytesOfWrite(call.getKeys(i).size(), valueBytes), Long::sum);
+        }
+        long neededBytes = reserved.entrySet().stream()
+                .mapToLong(key -> WatchedKey.bytesOf(key.getKey()) + key.getValue())
+                .sum();
+        if (roomBytes.get() - spareBytes < neededBytes) {
             throw new TarnException(ErrorCode.OVERLOADED, "This server has no room to count so many writes now");
         }
         close(call.getWatchId());
@@ -100,10 +122,12 @@ public final class Watches {
                 replica.writer().watched(),
                 replica.position(),
                 new LinkedHashMap<>(),
+                reserved,
                 resources.loop().schedule(LIFETIME_MS, () -> close(call.getWatchId())));
         for (ByteString key : call.getKeysList()) {
             watch.keys.computeIfAbsent(key, _ -> watch.owner.open(key, call.getVersion(), watch.from, roomBytes));
         }
+        watch.keys.forEach((name, key) -> key.room.reserve(reserved.getOrDefault(name, 0L)));
         open.put(call.getWatchId(), watch);
         return watch;
     }

@@ -7,6 +7,7 @@ import dev.tarn.proto.Members;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.Drift;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
@@ -28,13 +29,14 @@ public final class ClockWitness {
     /** Heartbeats that wait for the log use it this often at least. */
     private static final long IN_USE_MS = 120_000;
 
-    private static final ClockReading NO_READING = new ClockReading(0, 0);
+    private record Answer(long logMs, long heardMs) {}
 
     private final Loop loop;
     private final Consumer<Members> logNodes;
     private final @Nullable IntFunction<CompletableFuture<ClockReport>> source;
     private ClockReport report = ClockReport.getDefaultInstance();
-    private volatile ClockReading reading = NO_READING;
+    private ClockReading reading = new ClockReading(0, 0);
+    private volatile @Nullable Answer lastAnswer;
     private @Nullable ClockReading confirmed;
     private long answeredMs;
     private long nextAskMs = Long.MIN_VALUE;
@@ -94,12 +96,12 @@ public final class ClockWitness {
                 : OptionalLong.empty();
     }
 
-    /** The earliest that the log's time can be now, by the last answer, even in an outage. Any thread may ask. */
+    /** The earliest that the log's time can be now. An old answer gives none, since that would be far too early. Any thread may ask. */
     public OptionalLong earliestMs() {
-        ClockReading last = reading;
-        return last.equals(NO_READING)
+        Answer last = lastAnswer;
+        return last == null || loop.nowMs() - last.heardMs > VALID_MS
                 ? OptionalLong.empty()
-                : OptionalLong.of(loop.nowMs() + last.offsetMs() - last.errorMs());
+                : OptionalLong.of(last.logMs + Drift.atLeast(loop.nowMs() - last.heardMs));
     }
 
     /** Whether it knows nothing yet, but soon should. */
@@ -131,6 +133,7 @@ public final class ClockWitness {
                                 report = answer;
                                 reading = ClockReading.of(answer.getLogMs(), sentMs, loop.nowMs());
                                 answeredMs = sentMs;
+                                lastAnswer = new Answer(answer.getLogMs(), loop.nowMs());
                                 confirmed = answer.getConfirmed() ? reading : confirmed;
                             }
                         },
