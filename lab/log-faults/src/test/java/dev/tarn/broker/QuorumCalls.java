@@ -3,11 +3,7 @@ package dev.tarn.broker;
 import com.google.common.primitives.Ints;
 import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.log.KafkaLayout;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.List;
@@ -27,8 +23,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AlterPartitionRequest;
 import org.apache.kafka.common.requests.AlterPartitionResponse;
 import org.apache.kafka.common.requests.BrokerHeartbeatRequest;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -116,17 +110,8 @@ record QuorumCalls(LogCluster cluster, int node) {
     }
 
     AbstractResponse send(AbstractRequest request) throws IOException {
-        try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(),
-                cluster.config.nodes().get(node).quorumPort())) {
-            socket.setSoTimeout((int) LogCluster.PATIENCE.toMillis());
-            RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "late", 1);
-            byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
-            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-            out.writeInt(bytes.length);
-            out.write(bytes);
-            DataInputStream in = new DataInputStream(socket.getInputStream());
-            return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header);
+        try (RawCaller caller = new RawCaller(cluster.config.nodes().get(node).quorumPort(), "late")) {
+            return caller.call(request);
         }
     }
 }

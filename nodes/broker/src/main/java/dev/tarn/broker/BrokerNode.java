@@ -436,7 +436,6 @@ public final class BrokerNode implements RunningNode {
                 proofs.heard(KafkaLayout.brokerId(voter), askedMs, report.getMetadataLogEnd());
             }
         });
-        kafka().ifPresent(EmbeddedKafka::shedIdleConnections);
     }
 
     private void heardFrom(NodeConfig voter, DiskReport report) {

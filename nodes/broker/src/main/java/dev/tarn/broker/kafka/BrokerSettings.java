@@ -145,13 +145,12 @@ public final class BrokerSettings {
         // journal/busy-log.md.
         set("num.network.threads", Math.clamp(cores + 2L, 2, 8));
         set("num.recovery.threads.per.data.dir", Math.clamp(cores, 2, 8));
-        set("queued.max.request.bytes", Math.max(Runtime.getRuntime().maxMemory() / 6, 48 << 20));
+        // GuardedPort bounds the requests' memory and the connections.
         set("socket.request.max.bytes", 40 << 20);
         set("socket.send.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("replica.socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("socket.listen.backlog.size", 1024);
-        set("max.connections", DescriptorGuard.FOR_BROKER);
         set("max.incremental.fetch.session.cache.slots", 10_000);
         set("log.index.size.max.bytes", INDEX_BYTES);
         // Each partition would register a dozen beans.

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
+import kafka.network.SocketServer;
 import kafka.server.ControllerApis;
 import kafka.server.ControllerServer;
 import kafka.server.InitialFetchState;
@@ -83,6 +84,12 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
             public void controllerApis_$eq(ControllerApis requests) {
                 Resignations.screen(requests, EmbeddedKafka.this::isKnownVoter);
                 super.controllerApis_$eq(requests);
+            }
+
+            @Override
+            public void socketServer_$eq(SocketServer server) {
+                var _ = GuardedPort.ofQuorum(server);
+                super.socketServer_$eq(server);
             }
 
             @Override
@@ -198,8 +205,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public void hangUp() {
-        loadedBroker()
-                .ifPresent(loaded -> DescriptorGuard.closeDownTo(0, loaded.socketServer(), DescriptorGuard.FOR_BROKER));
+        loadedBroker().ifPresent(GuardedBroker::hangUp);
     }
 
     @Override
@@ -414,13 +420,6 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
                 .ifPresent(from -> running.replicaManager()
                         .replicaFetcherManager()
                         .addFetcherForPartitions(CollectionConverters.asScala(Map.of(partition, from))));
-    }
-
-    public void shedIdleConnections() {
-        if (quorumStarted) {
-            DescriptorGuard.makeRoom(voter.socketServer(), DescriptorGuard.FOR_VOTER);
-        }
-        loadedBroker().ifPresent(loaded -> DescriptorGuard.makeRoom(loaded.socketServer(), DescriptorGuard.FOR_BROKER));
     }
 
     @Override

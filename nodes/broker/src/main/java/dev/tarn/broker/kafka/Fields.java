@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The private fields and methods of Kafka's objects, for where it offers no hook. */
 public final class Fields {
@@ -22,7 +23,7 @@ public final class Fields {
         }
     }
 
-    public static void set(Object owner, String name, Object value) {
+    public static void set(Object owner, String name, @Nullable Object value) {
         try {
             open(owner.getClass(), name).set(owner, value);
         } catch (ReflectiveOperationException e) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
@@ -18,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import kafka.network.SocketServer;
 import kafka.server.BrokerServer;
+import kafka.server.KafkaApis;
 import kafka.server.KafkaConfig;
 import kafka.server.ReplicaManager;
 import kafka.server.SharedServer;
@@ -26,9 +29,11 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.server.FetchSessions;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
 import org.apache.kafka.storage.internals.log.LogCleaner;
@@ -47,11 +52,16 @@ public final class GuardedBroker extends BrokerServer {
     private static final Set<String> FREE_SETTINGS =
             Set.of(TopicConfig.SEGMENT_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
 
+    private static final long FORGET_MS = 1_000;
+
     private final OptionalLong wholeSince;
     private final BrokerRules rules;
     private final Syncer syncer;
 
+    private final Producers producers;
+
     private volatile @Nullable ReplicaManager replication;
+    private volatile @Nullable GuardedPort port;
 
     /**
      * @param wholeSince the broker epoch since which the disk has lost nothing. Without one, Kafka stops counting on the
@@ -62,6 +72,25 @@ public final class GuardedBroker extends BrokerServer {
         this.wholeSince = wholeSince;
         this.rules = rules;
         this.syncer = syncer;
+        producers = new Producers(HeapShares.OWN, shared.time());
+    }
+
+    @Override
+    public void socketServer_$eq(SocketServer server) {
+        port = GuardedPort.ofBroker(server);
+        super.socketServer_$eq(server);
+    }
+
+    @Override
+    public void dataPlaneRequestProcessor_$eq(KafkaApis requests) {
+        FetchSessions sessions = new FetchSessions(requests.fetchManager(), HeapShares.OWN.sessionPartitions());
+        kafkaScheduler()
+                .schedule("tarn-sessions", () -> sessions.trim(Time.SYSTEM.milliseconds()), FORGET_MS, FORGET_MS);
+        super.dataPlaneRequestProcessor_$eq(requests);
+    }
+
+    void hangUp() {
+        Objects.requireNonNull(port).hangUp();
     }
 
     @Override
@@ -88,7 +117,7 @@ public final class GuardedBroker extends BrokerServer {
             synchronized (syncer) {
                 if (replication == null) {
                     super.replicaManager().removeMetrics();
-                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules);
+                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules, producers);
                 }
             }
         }
@@ -228,12 +257,14 @@ public final class GuardedBroker extends BrokerServer {
             try (var _ = RecoveryVeto.impose()) {
                 super.loadLogs(defaults, topics, log -> {
                     rules.checkOpened(log);
+                    producers.forgetOld(log);
                     opened.add(log.topicPartition());
                     return isStray.apply(log);
                 });
             }
             listAgain();
             rules.checkAllOpened(opened);
+            kafkaScheduler().schedule("tarn-producers", () -> producers.forgetOldAndCount(logs()), 0, FORGET_MS);
         }
 
         private void listAgain() {

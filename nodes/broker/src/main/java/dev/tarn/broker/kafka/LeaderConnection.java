@@ -21,6 +21,7 @@ import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -97,15 +98,24 @@ final class LeaderConnection implements BlockingSend {
     public ClientResponse sendRequest(AbstractRequest.Builder<? extends AbstractRequest> request) {
         Node node = new Node(leader.id(), leader.host(), leader.port());
         try {
+            boolean isNew = !client.isReady(node, time.milliseconds());
             if (!NetworkClientUtils.awaitReady(client, node, time, silenceMs)) {
                 throw new SocketTimeoutException("Failed to connect within " + silenceMs + " ms");
             }
-            return NetworkClientUtils.sendAndReceive(
-                    client, client.newClientRequest(node.idString(), request, time.milliseconds(), true), time);
+            if (isNew && request.build().serialize().buffer().limit() > RequestRoom.SMALL_BYTES / 2) {
+                // A leader keeps room for a follower's large requests, and knows one by its first.
+                exchange(node, new ApiVersionsRequest.Builder());
+            }
+            return exchange(node, request);
         } catch (IOException | RuntimeException failure) {
             client.close(node.idString());
             throw new KafkaException(failure.getMessage(), failure);
         }
+    }
+
+    private ClientResponse exchange(Node node, AbstractRequest.Builder<?> request) throws IOException {
+        return NetworkClientUtils.sendAndReceive(
+                client, client.newClientRequest(node.idString(), request, time.milliseconds(), true), time);
     }
 
     @Override

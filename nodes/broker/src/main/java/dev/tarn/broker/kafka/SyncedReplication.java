@@ -40,6 +40,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.replica.ClientMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -89,12 +90,14 @@ public final class SyncedReplication extends ReplicaManager {
     private final GuardedBroker broker;
     private final Syncer syncer;
     private final BrokerRules rules;
+    private final Producers producers;
     private final Time time;
     private final WaitingFetches fetches;
     private final SpanBatches spans;
 
     /** Takes over the parts of the stock one, which has not been started. */
-    SyncedReplication(GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules) {
+    SyncedReplication(
+            GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules, Producers producers) {
         super(
                 broker.config(),
                 broker.metrics(),
@@ -120,6 +123,7 @@ public final class SyncedReplication extends ReplicaManager {
         this.broker = broker;
         this.syncer = syncer;
         this.rules = rules;
+        this.producers = producers;
         spans = new SpanBatches(rules::allowsSpans);
         time = broker.time();
         fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
@@ -219,7 +223,7 @@ public final class SyncedReplication extends ReplicaManager {
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         fitting.forEach((partition, records) -> {
-            rules.willAppend(partition.topicPartition(), records);
+            willAppend(partition.topicPartition(), records);
             fetches.willMove(partition.topicPartition());
             // So that the partitions don't wait for theirs in turn.
             var _ = guarded(partition.topicPartition()).map(GuardedPartition::writeEpoch);
@@ -239,13 +243,20 @@ public final class SyncedReplication extends ReplicaManager {
         return CollectionConverters.asScala(results);
     }
 
+    private void willAppend(TopicPartition partition, Records records) {
+        rules.willAppend(partition, records);
+        producers.willAppend(partition, records);
+    }
+
     /** The order comes first, so that an attempt which is put off counts against no quota. */
     private Optional<ApiException> objection(UnifiedLog log, MemoryRecords records) {
         Optional<GuardedPartition> partition = guarded(log.topicPartition());
         Optional<WriteOrder> order = partition.flatMap(led -> led.order);
         return order.flatMap(writes -> writes.objection(records)).or(() -> {
-            Optional<ApiException> refusal =
-                    rules.checkAppend(log, records).or(() -> partition.flatMap(GuardedPartition::lackOfRegions));
+            Optional<ApiException> refusal = producers
+                    .objection(log, records)
+                    .or(() -> rules.checkAppend(log, records))
+                    .or(() -> partition.flatMap(GuardedPartition::lackOfRegions));
             refusal.flatMap(_ -> order).ifPresent(writes -> writes.refused(records));
             return refusal;
         });
@@ -354,7 +365,7 @@ public final class SyncedReplication extends ReplicaManager {
 
             @Override
             public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
-                String name = "ReplicaFetcherThread-" + number + "-" + source.id();
+                String name = GuardedSelector.FOLLOWER + number + "-" + source.id();
                 LogContext context = new LogContext("[" + name + "] ");
                 LeaderConnection sender = new LeaderConnection(source, config(), metrics, time, name, context);
                 return new FollowerThread(
@@ -471,7 +482,7 @@ public final class SyncedReplication extends ReplicaManager {
                         answer.setRecords(MemoryRecords.EMPTY);
                         outOfRoom.put(partition, why);
                     });
-                    rules.willAppend(partition, FetchResponse.recordsOrFail(answer));
+                    willAppend(partition, FetchResponse.recordsOrFail(answer));
                 }
             });
             rules.confirmations().confirm(dropping);
