@@ -20,6 +20,23 @@ class OldDiskIT extends ThreeNodes {
         assertNothingLost(0);
     }
 
+    /** The others would take it for an old disk at each later start, and it couldn't start beside a lost region. */
+    @Test
+    void aRebuiltDiskPassesTheTicksOfOneWhoseClockWasAhead() throws Exception {
+        long ahead = System.currentTimeMillis() + 3_600_000;
+        cluster.stopCleanly(0);
+        cluster.editStamp(0, stamp -> stamp.setTick(ahead));
+        cluster.start(0);
+        awaitWhole();
+        LogCluster.eventually("it is witnessed", () -> cluster.stamp(1).getWitnessedOrDefault("log0", 0) >= ahead);
+
+        cluster.kill(0);
+        Files.writeString(cluster.dir(0).resolve("stamp"), "unreadable");
+        cluster.start(0);
+        awaitWhole();
+        assertThat(cluster.stamp(0).getTick()).isGreaterThanOrEqualTo(ahead);
+    }
+
     /** The same faults on stock brokers. It shows that they do harm, and that the check sees it. */
     @Test
     void stockBrokersLoseSavedRecords() throws Exception {

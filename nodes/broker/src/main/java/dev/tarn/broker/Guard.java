@@ -120,7 +120,7 @@ final class Guard {
                     return Trust.NONE;
                 }
                 case Verdict.Rebuild _ -> {
-                    rebuild();
+                    rebuild(reports);
                     return Trust.NONE;
                 }
                 case Verdict.Keep _ -> {
@@ -142,7 +142,7 @@ final class Guard {
                     standIn.start(directoryId, lastKnownEpoch(reports));
                     pause("half the voters were lost, and the others are electing a leader with its help", POLL);
                 }
-                case Verdict.Forgotten _ -> standAside();
+                case Verdict.Forgotten _ -> standAside(reports);
                 case Verdict.Condemn(String cause) -> condemn(cause, reports);
                 case Verdict.Wait(String reason) -> {
                     if (trustOrPause(reason, POLL, reports)) {
@@ -154,7 +154,7 @@ final class Guard {
     }
 
     /** Copies that the inventory vouches for are kept, so only what they lack is fetched. */
-    private void rebuild() throws Exception {
+    private void rebuild(Map<NodeConfig, DiskReport> reports) throws Exception {
         LOG.info(
                 "{} copies the log from the others. Its disk: {}",
                 node.self().name(),
@@ -164,7 +164,7 @@ final class Guard {
             disk.update(stamp -> stamp.setInventory(DiskInventory.getDefaultInstance()));
         }
         files.format(Map.of());
-        disk.update(stamp -> afterLoss(stamp).setPhase(DiskPhase.DISK_REPLACED));
+        disk.update(stamp -> afterLoss(stamp, reports).setPhase(DiskPhase.DISK_REPLACED));
     }
 
     private Trust keep(Trust trust) throws IOException {
@@ -259,9 +259,12 @@ final class Guard {
                 reports.values().stream().mapToLong(DiskReport::getWitnessed).reduce(stamp.getTick(), Math::max));
     }
 
-    /** Ticks are slower than milliseconds, so this passes what even a silent voter has witnessed. */
-    private static DiskStamp.Builder afterLoss(DiskStamp.Builder stamp) {
-        return stamp.setTick(Math.max(stamp.getTick(), System.currentTimeMillis()))
+    /**
+     * Ticks are slower than milliseconds, so the wall clock passes what even a silent voter has witnessed. But it may be
+     * wrong, now or at the last loss, so the tick also passes what those at hand have witnessed.
+     */
+    private static DiskStamp.Builder afterLoss(DiskStamp.Builder stamp, Map<NodeConfig, DiskReport> reports) {
+        return stamp.setTick(Math.max(passWitnesses(stamp, reports).getTick(), System.currentTimeMillis()))
                 .clearCause()
                 .clearIdentityChecksum()
                 .clearOtherHolders()
@@ -270,7 +273,7 @@ final class Guard {
                 .clearMetadataEpoch();
     }
 
-    private void standAside() throws IOException, InterruptedException {
+    private void standAside(Map<NodeConfig, DiskReport> reports) throws IOException, InterruptedException {
         node.health().awaitsProof(false);
         if (!node.dir().isOverridden()) {
             pause(
@@ -280,8 +283,8 @@ final class Guard {
         }
         LOG.warn("{} moves its files to kept/, as an operator asks", node.self().name());
         node.dir().moveToKept(files.dir());
-        disk.update(stamp ->
-                Disk.lost(afterLoss(stamp), "an operator gave up its records").clearInventory());
+        disk.update(stamp -> Disk.lost(afterLoss(stamp, reports), "an operator gave up its records")
+                .clearInventory());
         node.copies().inspectAll();
         node.dir().endOverride();
     }
@@ -305,7 +308,7 @@ final class Guard {
                 node.self().name());
         skipEpochs(reports);
         boolean inspected = disk.stamp().hasInventory();
-        disk.update(stamp -> afterLoss(passWitnesses(stamp, reports)).setPhase(DiskPhase.DISK_JOINED));
+        disk.update(stamp -> afterLoss(stamp, reports).setPhase(DiskPhase.DISK_JOINED));
         if (!inspected) {
             inspect();
         }
