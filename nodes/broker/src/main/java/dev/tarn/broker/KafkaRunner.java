@@ -57,7 +57,7 @@ final class KafkaRunner implements AutoCloseable {
         this.node = node;
         this.kafka = kafka;
         repairs = new Repairs(node, this::placement);
-        refusals = new Refusals(node, kafka, repairs);
+        refusals = new Refusals(node, kafka, repairs, trims);
         scrubber = new Scrubber(node, kafka);
         catchUp = new CatchUp(node.layout(), kafka, DiskScale.of(node.self().dir()));
         losses = new LossWatch(node, kafka, this::catchUp);

@@ -41,10 +41,12 @@ final class Refusals implements BrokerRules {
     private final NodeParts node;
     private final EmbeddedKafka kafka;
     private final Repairs repairs;
+    private final Trims trims;
     private final String controlTopic;
     private final Map<TopicPartition, Refusal> refusals = new ConcurrentHashMap<>();
 
-    Refusals(NodeParts node, EmbeddedKafka kafka, Repairs repairs) {
+    Refusals(NodeParts node, EmbeddedKafka kafka, Repairs repairs, Trims trims) {
+        this.trims = trims;
         this.node = node;
         this.repairs = repairs;
         this.kafka = kafka;
@@ -139,6 +141,11 @@ final class Refusals implements BrokerRules {
                         .objection(partition, records, LogAuthorizer.appendingUser())
                         .map(PolicyViolationException::new))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
+    }
+
+    @Override
+    public Optional<String> checkTrim(TopicPartition partition, long offset) {
+        return trims.objection(partition, offset);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.state.Snapshots;
@@ -36,16 +37,43 @@ record Trims(NodeParts node, Optional<Supplier<ClusterState>> state) {
         return switch (topic.get().kind()) {
             case CONTROL -> holdsSnapshot(partition, asked) ? asked : 0;
             case STREAM ->
-                States.dataset(state.get().get(), topic.get().datasetId())
-                        .filter(dataset -> partition.partition() < dataset.getTrimCount())
-                        // All or nothing, since the mark itself may lie inside a span.
-                        .filter(dataset -> asked
-                                <= Generations.offset(
-                                        dataset, partition.partition(), dataset.getTrim(partition.partition())))
-                        .map(_ -> asked)
-                        .orElse(0L);
+                // All or nothing, since the mark itself may lie inside a span.
+                needsNothingBelow(topic.get().datasetId(), partition.partition(), asked) ? asked : 0;
             case BATCH, LEDGER -> 0;
         };
+    }
+
+    /**
+     * Why a leader may not even hide a stream's records below the offset, if there is a reason. After a loss the log gives
+     * offsets out again, so a trim from before it would take new writes.
+     */
+    Optional<String> objection(TopicPartition partition, long offset) {
+        return node.layout()
+                .parse(partition.topic())
+                .filter(topic -> state.isPresent() && topic.kind() == Topic.Kind.STREAM)
+                .map(Topic::datasetId)
+                .filter(id -> losses(id) > 0 && !needsNothingBelow(id, partition.partition(), offset))
+                .map(_ -> "The log has once lost records of " + partition + ", and this node's control state allows no"
+                        + " trim to offset " + offset + ". Nothing was trimmed");
+    }
+
+    private boolean needsNothingBelow(long datasetId, int partition, long offset) {
+        return dataset(datasetId)
+                .filter(dataset -> partition < dataset.getTrimCount()
+                        && Generations.knowsLoss(dataset, losses(datasetId))
+                        && offset <= Generations.offset(dataset, partition, dataset.getTrim(partition)))
+                .isPresent();
+    }
+
+    /** An acceptance passes through each partition before any later write, however old this node's control state is. */
+    private int losses(long datasetId) {
+        return Math.max(
+                node.notedHeartbeats().losses(datasetId),
+                dataset(datasetId).map(Dataset::getLossesAccepted).orElse(0));
+    }
+
+    private Optional<Dataset> dataset(long id) {
+        return state.flatMap(known -> States.dataset(known.get(), id));
     }
 
     /** Whether a controller could load the state from the records that begin at the offset. */

@@ -223,7 +223,7 @@ class GuardTest {
                 .build();
     }
 
-    private static NodeParts parts(ClusterConfig cluster, Map<String, DiskReport> byAddress) throws IOException {
+    static NodeParts parts(ClusterConfig cluster, Map<String, DiskReport> byAddress) throws IOException {
         return parts(cluster, byAddress, LogNote.getDefaultInstance());
     }
 

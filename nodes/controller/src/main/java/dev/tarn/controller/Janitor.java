@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the log match the control state: trims streams and the control log, and deletes the topics that nothing needs.
  *
- * <p>It acts only on what can't be undone, so a stale state or a second janitor does no harm. A topic that the state
+ * <p>It acts only on what can't be undone, so a stale state or a second janitor does no harm, and the log
+ * refuses a trim that has missed a loss. A topic that the state
  * doesn't know may be one that another controller has just created. Its id is retired in the control log first: then
  * either that controller's record came earlier and the retirement fails, or it comes later and is refused. An unknown
  * topic that holds records is kept for good, since the state may be the one that is wrong.

@@ -46,6 +46,9 @@ public interface BrokerRules {
     /** Why a leader may not append these records, if there is a reason. */
     Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records);
 
+    /** Why a leader may not trim a stream to this offset, if there is a reason. */
+    Optional<String> checkTrim(TopicPartition partition, long offset);
+
     /** Called just before a leader or a follower appends them. */
     void willAppend(TopicPartition partition, Records records);
 

@@ -24,6 +24,7 @@ import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -305,8 +306,11 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         if (offset > saved) {
             throw new OffsetOutOfRangeException(topicPartition() + " has saved nothing at " + offset);
         }
-        return super.deleteRecordsOnLeader(
-                spans.trimTo(log, offset == DeleteRecordsRequest.HIGH_WATERMARK ? saved : offset));
+        long start = offset == DeleteRecordsRequest.HIGH_WATERMARK ? saved : offset;
+        rules.checkTrim(topicPartition(), start).ifPresent(why -> {
+            throw new PolicyViolationException(why);
+        });
+        return super.deleteRecordsOnLeader(spans.trimTo(log, start));
     }
 
     private <T> T withLeadUnchanged(Supplier<T> action) {
