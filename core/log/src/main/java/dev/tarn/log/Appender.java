@@ -67,6 +67,9 @@ final class Appender implements AutoCloseable {
     private final Append wakeUp = new Append("", 0, 0, SENT, null, 0);
 
     private final boolean halts;
+    /** Of one that halts: the appends that were announced, less those that were saved. */
+    private final AtomicLong unsaved = new AtomicLong();
+
     private final AtomicBoolean aborted = new AtomicBoolean();
 
     private final CountDownLatch settled = new CountDownLatch(1);
@@ -123,6 +126,18 @@ final class Appender implements AutoCloseable {
 
     void append(String topic, long identity, int partition, byte[] value, Log.Ends ends, int index) {
         var unused = add(new Append(topic, identity, partition, value, ends, index));
+    }
+
+    /** Call it before each append, while the appender can't change hands. */
+    void announce() {
+        if (halts) {
+            unsaved.incrementAndGet();
+        }
+    }
+
+    /** Whether one that halts is as good as new. */
+    boolean hasSavedAll() {
+        return halts && !closed && !halted && unsaved.get() == 0;
     }
 
     private Append add(Append append) {
@@ -382,6 +397,10 @@ final class Appender implements AutoCloseable {
 
         @Override
         public boolean complete(RecordMetadata saved) {
+            if (halts && !isDone()) {
+                // First, since the caller may close its sequence as soon as it hears.
+                unsaved.decrementAndGet();
+            }
             boolean first = super.complete(saved);
             if (first && ends != null) {
                 ends.ended(index, saved.offset(), null);

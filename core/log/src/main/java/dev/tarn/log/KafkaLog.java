@@ -36,11 +36,14 @@ public final class KafkaLog implements Log {
 
     private static final boolean UNLIMITED = Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS));
 
+    private static final Producing STREAMING = new Producing(TrafficClass.LIVE, 0);
+
     private final ClusterConfig cluster;
     /** Only a connection that halts has one. */
     private final @Nullable KafkaLog parent;
 
     private final Set<KafkaLog> halting = ConcurrentHashMap.newKeySet();
+    private final SpareAppenders spares = new SpareAppenders();
     private final KafkaClients clients;
     private final WriterClock clock;
     private final KeySharing sharing;
@@ -152,17 +155,24 @@ public final class KafkaLog implements Log {
 
     private synchronized Appender appender(TrafficClass lane, int partition) {
         checkOpen();
-        boolean bulk = lane == TrafficClass.BULK;
-        boolean paced = bulk && !UNLIMITED;
-        return appenders.computeIfAbsent(
-                new Producing(lane, bulk ? partition % bulkProducers : 0),
-                unused -> new Appender(
-                        lane,
-                        hooks -> clients.producer(lane, hooks),
-                        paced ? pacers : null,
-                        lane == TrafficClass.LIVE ? clock : null,
-                        parent != null,
-                        sharing));
+        Appender appender = appenders.computeIfAbsent(
+                new Producing(lane, lane == TrafficClass.BULK ? partition % bulkProducers : 0),
+                producing -> Optional.ofNullable(parent)
+                        .filter(owner -> producing.equals(STREAMING))
+                        .flatMap(owner -> owner.spares.take())
+                        .orElseGet(() -> newAppender(lane)));
+        appender.announce();
+        return appender;
+    }
+
+    private Appender newAppender(TrafficClass lane) {
+        return new Appender(
+                lane,
+                hooks -> clients.producer(lane, hooks),
+                lane == TrafficClass.BULK && !UNLIMITED ? pacers : null,
+                lane == TrafficClass.LIVE ? clock : null,
+                parent != null,
+                sharing);
     }
 
     @Override
@@ -211,6 +221,7 @@ public final class KafkaLog implements Log {
         beginClose();
         halting.forEach(KafkaLog::close);
         appenders.values().forEach(Appender::close);
+        spares.close();
         readers.values().forEach(lane -> lane.forEach(SharedFetcher::close));
         if (parent != null) {
             parent.halting.remove(this);
@@ -218,6 +229,10 @@ public final class KafkaLog implements Log {
     }
 
     private synchronized void beginClose() {
+        Appender streaming = appenders.get(STREAMING);
+        if (!closed && parent != null && streaming != null && parent.spares.offer(streaming)) {
+            appenders.remove(STREAMING);
+        }
         closed = true;
         appenders.values().forEach(Appender::beginClose);
         halting.forEach(KafkaLog::beginClose);
@@ -225,6 +240,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public void closeSoon() {
+        beginClose();
         LogThreads.daemon("tarn-log-close", this::close).start();
     }
 }

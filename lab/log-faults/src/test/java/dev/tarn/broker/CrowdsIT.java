@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static dev.tarn.broker.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
@@ -131,6 +132,32 @@ class CrowdsIT {
                                                 TarnException.from(failure).code()))
                                 .get());
                 assertThat(refusals).allMatch(ErrorCode.OVERLOADED::equals);
+            }
+        }
+    }
+
+    @Test
+    void sequencesThatFollowEachOtherShareAProducerUnlessOneFailed() throws Exception {
+        Topic topic = create(5, 1);
+        try (Log client = new KafkaLog(cluster.config, "east");
+                Admin admin = new KafkaClients(cluster.config).admin()) {
+            for (int i = 0; i < 20; i++) {
+                try (Log sequence = client.haltingOnFailure()) {
+                    assertThat(sequence.append(topic, 0, new byte[1]).get()).isEqualTo(i);
+                }
+            }
+            TopicPartition partition = new TopicPartition(new KafkaLayout(cluster.config).name(topic), 0);
+            assertThat(admin.describeProducers(List.of(partition))
+                            .partitionResult(partition)
+                            .get()
+                            .activeProducers())
+                    .hasSize(1);
+
+            try (Log failing = client.haltingOnFailure()) {
+                assertThatThrownBy(failing.append(topic, 1, new byte[1])::get).hasCauseInstanceOf(TarnException.class);
+            }
+            try (Log next = client.haltingOnFailure()) {
+                assertThat(next.append(topic, 0, new byte[1]).get()).isEqualTo(20);
             }
         }
     }
