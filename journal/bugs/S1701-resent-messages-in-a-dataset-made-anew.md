@@ -18,4 +18,7 @@ That also covers a feed that was forgotten since the backup, and a dataset that 
 
 Three tests wrote to a new dataset whose backup had a feed, and were now refused. Two in `SlowRestoreIT` write other keys than the feed's, and now say `--separate-keys`. `MoveFromKafkaIT` says `--caught-up`. None of their assertions changed.
 
-**Not run with the fix.** `StoredReleasesIT`, `RollingUpgradeIT`, `FeedModelIT`, whose restores were adapted, and most tests that restore no feed. The first was stopped for lack of time, and had not failed by then.
+**The remainder, in release 0.7.0.** A feed that began after the backup was still not awaited, and a lower run was taken with any file. [The entry on missing runs](../missing-runs.md) has both cures.
+`NumberedRunsIT.aNewDatasetAwaitsTheFeedsThatBeganAfterItsBackup`, `MoveFromKafkaIT` and `FileRunTest` show them.
+
+**Not run with the first fix.** `StoredReleasesIT`, `RollingUpgradeIT`, `FeedModelIT`, whose restores were adapted, and most tests that restore no feed. The first was stopped for lack of time, and had not failed by then.

@@ -90,7 +90,9 @@ public final class RestoreJob {
         for (Part part : parts) {
             begin.addDatasetIds(part.dataset.getId());
             part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
-            part.feeds.filter(FeedRewind::mayResend).ifPresent(unused -> begin.addFedIds(part.dataset.getId()));
+            part.feeds
+                    .filter(feeds -> feeds.mayResend(admin.state()))
+                    .ifPresent(unused -> begin.addFedIds(part.dataset.getId()));
         }
         Command.Builder command = group.isEmpty()
                 ? about(parts.get(0))

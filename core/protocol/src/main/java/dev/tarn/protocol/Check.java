@@ -38,6 +38,7 @@ public enum Check {
     // Writes and feeds
     REPEATED_INPUT(Scope.INCIDENT),
     UNFINISHED_INPUT(Scope.INCIDENT),
+    CHANGED_INPUT(Scope.INCIDENT),
     UNFINISHED_BATCH(Scope.INCIDENT),
     REPEATED_BATCH(Scope.INCIDENT),
     LOST_BATCHES(Scope.INCIDENT),

@@ -254,7 +254,7 @@ class StoredReleasesIT {
                 .file("again.jsonl", Stream.of(row.formatted(100, repeat.id), row.formatted(1, newId)));
         cluster.tarn(
                 "write", repeat.dataset, again, "--add=" + repeat.field, "--id=event", "--feed=" + newId, "--run=1");
-        cluster.tarn("export", repeat.dataset, newId + ".jsonl");
+        cluster.tarn("export", repeat.dataset, newId + ".jsonl", "--confirm=partial-export");
         assertThat(cluster.dir.resolve(newId + ".jsonl"))
                 .content()
                 .containsPattern("\"" + repeat.field + "\":" + (repeat.sum + added) + "[,}]");

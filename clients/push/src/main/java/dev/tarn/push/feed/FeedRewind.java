@@ -16,11 +16,13 @@ import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.MarksFrom;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.proto.SentFeed;
 import dev.tarn.protocol.BackupRuns;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.protocol.rules.SentFeeds;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,19 +58,11 @@ public final class FeedRewind {
     public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> asSaved) {
         List<KeptMarks> partitions = BackupRuns.align(asSaved);
         Optional<SiblingMarks> marks = SiblingMarks.of(saved.getPartitions(), partitions);
-        if (marks.isEmpty()) {
+        if (marks.isEmpty() || !agree(asSaved)) {
             return Optional.empty();
         }
         List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
-        if (marks.get().all().stream()
-                .anyMatch(mark -> mark.getFeed() >= feeds.size()
-                        || mark.getEpoch() > feeds.get(mark.getFeed()).getEpoch())) {
-            return Optional.empty();
-        }
         for (KeptMarks kept : partitions) {
-            if (!epochs(kept.getFeedsList()).equals(epochs(feeds))) {
-                return Optional.empty();
-            }
             for (int index = 0; index < feeds.size(); index++) {
                 feeds.set(index, join(feeds.get(index), kept.getFeeds(index)));
             }
@@ -80,14 +74,36 @@ public final class FeedRewind {
                 partitions.stream().anyMatch(kept -> kept.getMarks().getPartial())));
     }
 
+    /** Whether these partitions of a backup all have marks, and of the same epochs. */
+    public static boolean agree(List<KeptMarks> asSaved) {
+        List<KeptMarks> partitions = BackupRuns.align(asSaved);
+        return partitions.stream()
+                .allMatch(kept -> kept.hasMarks()
+                        && epochs(kept.getFeedsList())
+                                .equals(epochs(partitions.get(0).getFeedsList()))
+                        && kept.getMarks().getMarksList().stream()
+                                .filter(mark -> mark.getFeed() < FeedRules.MOST_FEEDS)
+                                .allMatch(mark -> mark.getFeed() < kept.getFeedsCount()
+                                        && mark.getEpoch()
+                                                <= kept.getFeeds(mark.getFeed()).getEpoch()));
+    }
+
     /** Whether the dataset has enough partitions to keep apart those that the backup saved at different marks. */
     public boolean fits(Dataset dataset) {
         return marks.fit(Partitions.count(dataset));
     }
 
     /** Whether a feed may have sent messages since the backup, which it would then send again. */
-    public boolean mayResend() {
-        return feeds.stream().anyMatch(ResendRules::hasSent);
+    public boolean mayResend(ClusterState state) {
+        return feeds.stream().anyMatch(ResendRules::hasSent)
+                || !sentThere(state).isEmpty();
+    }
+
+    /** The names of the feeds of the backup's dataset, of which some may have begun after the backup. */
+    private List<String> sentThere(ClusterState state) {
+        return SentFeeds.of(state, writes.getDatasetId()).orElse(List.of()).stream()
+                .map(SentFeed::getName)
+                .toList();
     }
 
     private static List<Long> epochs(List<Feed> feeds) {
@@ -167,6 +183,7 @@ public final class FeedRewind {
         Map<String, Feed> saved = new LinkedHashMap<>();
         held.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
+        sentThere(state).forEach(name -> saved.putIfAbsent(name, Feed.getDefaultInstance()));
         saved.remove("");
 
         Dataset.Builder next = held.toBuilder();

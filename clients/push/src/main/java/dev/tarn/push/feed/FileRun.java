@@ -6,24 +6,26 @@ import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FileRuns;
+import dev.tarn.protocol.control.RunHistory;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.push.migrate.OldInputs;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
- * One input of a feed of files. The feed keeps only its highest run, and judges each run by its number:
+ * One input of a feed of files. The feed judges each run by its number:
  *
  * <ol>
  *   <li>A higher run is new. It is refused while the highest is unfinished, whose remaining rows could never count after it.
  *   <li>An equal run is sent again, and the marks leave out what has counted. It must have the same checksum.
  *   <li>A lower run is refused, unless a loss or a restore has taken some of its rows and no later run has been sent since.
- *   <li>After a loss or a restore, a run is sent again only once all partitions have the run before it, whose rows it would shut out.
+ *   <li>After a loss or a restore, the missing runs are taken in their {@link RunOrder} and with their own checksums. No new run is taken
+ *       before them.
  * </ol>
  *
  * <p>The run's number leads the position of each mark, so the marks alone say which runs a partition has. See journal/numbered-runs.md.
@@ -32,8 +34,6 @@ import java.util.function.Predicate;
  * @param checksum of the files, and of the options that say what their rows mean
  */
 public record FileRun(String digits, long checksum) {
-    private static final long NONE = -1;
-
     /** The feed's mark in each partition. */
     public interface Positions {
         /** Replicas lag, so it asks for a moment until they pass the test. Throws if the marks can't tell. */
@@ -61,6 +61,8 @@ public record FileRun(String digits, long checksum) {
             resume(dataset, feed, positions, confirmed);
             return false;
         }
+        int index = FeedRules.indexOf(dataset, feed.getName());
+        ResendRules.requireMissing(dataset, index, number());
         long last = feed.getRun().getNumber();
         if (feed.getUnfinished() && !confirmed.has(Check.UNFINISHED_INPUT, last)) {
             throw refusal(
@@ -69,17 +71,76 @@ public record FileRun(String digits, long checksum) {
                             + ". Write that again first. To go on without the rest of it, though rows that are in both"
                             + " inputs count twice, add " + Check.UNFINISHED_INPUT.flag(last));
         }
+        if (ResendRules.awaits(dataset, index)) {
+            requireNextMissing(dataset, feed.build(), positions, confirmed);
+        }
+        Feed.Run.Builder run = RunHistory.following(feed.build());
         if (feed.getInputsCount() > 0 || FeedEpoch.mayLackMarks(feed, generation)) {
+            if (FileRuns.isOfFiles(feed)) {
+                run.setUnmarkedThrough(number() - 1);
+            }
             FeedEpoch.nextEpoch(feed);
         }
-        feed.setRun(Feed.Run.newBuilder()
-                        .setPrevious(feed.hasRun() ? last : NONE)
-                        .setNumber(number())
-                        .setChecksum(checksum)
-                        .setGeneration(generation))
+        if (run.getEarlierNumbersCount() > 0) {
+            run.setPrevious(feed.hasRun() ? last : RunHistory.START);
+        }
+        feed.setRun(run.setNumber(number()).setChecksum(checksum).setGeneration(generation))
                 .setInputMs(nowMs)
                 .setUnfinished(true);
         return true;
+    }
+
+    /** For a run above all that a restore has left. */
+    private void requireNextMissing(Dataset dataset, Feed feed, Positions positions, Confirmed confirmed) {
+        RunOrder order = order(dataset, feed);
+        if (!feed.getUnfinished()) {
+            order.require(reached(dataset, order, positions), confirmed);
+        }
+        if (order.history().hadOtherInput(number(), checksum) && !confirmed.has(Check.CHANGED_INPUT, number())) {
+            throw refusal(
+                    feed,
+                    "had run " + number() + " with other bytes before the restore, or with other options for its rows."
+                            + " Give its own input. If this one is to take its place, add "
+                            + Check.CHANGED_INPUT.flag(number()));
+        }
+    }
+
+    /** How far the rows have come in a feed whose last input was finished. A loss since then may have taken some of it. */
+    private List<List<Long>> reached(Dataset dataset, RunOrder order, Positions positions) {
+        Feed feed = order.feed();
+        boolean isWhole = feed.getRun().getGeneration() == FeedRules.generation(dataset);
+        if (!FileRuns.isOfFiles(feed)) {
+            return List.of(List.of());
+        }
+        if (feed.hasRun() && !FileRuns.isUnnumbered(feed) && feed.getTrust() != Feed.Trust.LOST) {
+            return positions.of(feed, order::isNext);
+        }
+        OptionalLong last =
+                feed.hasRun() ? OptionalLong.of(feed.getRun().getNumber()) : OldInputs.lastNumber(feed, this);
+        if (last.isEmpty()) {
+            return List.of(RunOrder.UNKNOWN);
+        }
+        return List.of(isWhole ? FileRuns.end(last.getAsLong()) : List.of(last.getAsLong()));
+    }
+
+    private RunOrder order(Dataset dataset, Feed feed) {
+        return new RunOrder(
+                feed, ResendRules.history(dataset, FeedRules.indexOf(dataset, feed.getName()), feed), number());
+    }
+
+    /** Whether this run is new, and the feed is awaited only because nothing has yet shown that a loss spared all its runs. */
+    public boolean findsNothingMissing(Dataset dataset, int index, Positions positions) {
+        Feed feed = FeedRules.at(dataset, index);
+        OptionalLong goal = ResendRules.goal(dataset, index);
+        Predicate<List<List<Long>>> haveAll = marks -> FileRuns.haveAllOf(goal.getAsLong(), marks);
+        return goal.isPresent()
+                && number() > goal.getAsLong()
+                && feed.hasRun()
+                && feed.getRun().getNumber() == goal.getAsLong()
+                && !feed.getUnfinished()
+                && !FileRuns.isUnnumbered(feed)
+                && feed.getTrust() != Feed.Trust.LOST
+                && haveAll.test(positions.of(feed, haveAll));
     }
 
     private void resume(Dataset dataset, Feed.Builder feed, Positions positions, Confirmed confirmed) {
@@ -96,51 +157,35 @@ public record FileRun(String digits, long checksum) {
                             + " before a restore that left the feeds as they were, so nothing says which rows of run "
                             + number() + " are there. If the backup is older than that run, " + underAnotherName(feed));
         }
+        if (highest.hasUnmarkedThrough() && number() <= highest.getUnmarkedThrough()) {
+            throw refusal(
+                    feed,
+                    "has had run " + highest.getNumber() + ", and no longer has the record of which rows of run "
+                            + number() + " are there. If none is, " + underAnotherName(feed));
+        }
+        RunOrder order = order(dataset, feed.build());
         boolean mayHaveGap = mayLackRows && !highest.getUnnumberedMarks();
         if (mayHaveGap || FeedEpoch.mayLackMarks(feed, generation)) {
-            List<List<Long>> marks = positions.of(
-                    feed.build(), asked -> !mayHaveGap || gap(highest, asked).isEmpty());
+            List<List<Long>> marks = positions.of(feed.build(), asked -> !mayHaveGap || order.isNext(asked));
             if (number() < highest.getNumber() && FileRuns.haveAllOf(number(), marks)) {
                 throw isLower(feed, highest.getNumber());
             }
-            Optional<List<Long>> gap = mayHaveGap ? gap(highest, marks) : Optional.empty();
-            gap.ifPresent(lowest -> requireConfirmed(feed, lowest, confirmed));
+            if (mayHaveGap) {
+                order.require(marks, confirmed);
+            }
+        }
+        if (order.history().hadOtherInput(number(), checksum)) {
+            throw refusal(
+                    feed,
+                    "has had run " + number() + " with other bytes, or with other options for its rows. To resume"
+                            + " that run, give its own input. If this input is new, give --run "
+                            + (highest.getNumber() + 1));
         }
         if (number() == highest.getNumber()) {
-            if (highest.hasChecksum() && highest.getChecksum() != checksum) {
-                throw refusal(
-                        feed,
-                        "has had run " + number() + " with other bytes, or with other options for its rows. To resume"
-                                + " that run, give its own input. If this input is new, give --run " + (number() + 1));
-            }
             feed.setUnfinished(feed.getUnfinished() || mayLackRows)
                     .getRunBuilder()
                     .setChecksum(checksum)
                     .setGeneration(generation);
-        }
-    }
-
-    /** The lowest mark, if a run between it and this one may lack rows. The feed knows only which run came before the highest. */
-    private Optional<List<Long>> gap(Feed.Run highest, List<List<Long>> marks) {
-        long before = number() == highest.getNumber() && highest.hasPrevious() ? highest.getPrevious() : number() - 1;
-        return marks.stream()
-                .min(MarkTable.ORDER)
-                .filter(lowest -> before != NONE && !FileRuns.haveAllOf(before, List.of(lowest)));
-    }
-
-    private void requireConfirmed(FeedOrBuilder feed, List<Long> lowest, Confirmed confirmed) {
-        Object reached = lowest.isEmpty() ? "start" : lowest.get(0);
-        if (!confirmed.has(Check.UNFINISHED_INPUT, reached)) {
-            throw refusal(
-                    feed,
-                    "lacks rows since a loss or a restore, from "
-                            + (lowest.isEmpty()
-                                    ? "its first run"
-                                    : (lowest.equals(FileRuns.end(lowest.get(0))) ? "the run after " : "run ")
-                                            + reached)
-                            + " on. Write those runs again in their order, since run " + number()
-                            + " would shut the earlier ones out. If it is the first of them, or to go on without the others, add "
-                            + Check.UNFINISHED_INPUT.flag(reached));
         }
     }
 

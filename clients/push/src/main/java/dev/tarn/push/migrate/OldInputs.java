@@ -55,6 +55,11 @@ public final class OldInputs {
         }
     }
 
+    /** The highest number near this run's that was the name of one of the feed's inputs. */
+    public static OptionalLong lastNumber(Feed feed, FileRun run) {
+        return highestNumber(feed.getInputsList(), run);
+    }
+
     private static void requireOtherBytes(Feed old, FileRun run, boolean isFirst) {
         boolean isLast = endsWithBytesOf(old, run);
         if (isLast && old.getUnfinished() && FeedRules.isUnnamed(old) && old.getTrust() != Feed.Trust.LOST) {

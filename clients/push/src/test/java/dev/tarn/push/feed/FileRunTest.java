@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.MarksFrom;
+import dev.tarn.proto.Resends;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.control.FileRuns;
+import dev.tarn.protocol.control.RunHistory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,13 +29,12 @@ class FileRunTest {
 
     @Test
     void aLowerRunIsRefusedHoweverManyFollowAndTheFeedDoesNotGrow() {
-        write("999", 7);
-        write("1000", 7);
+        IntStream.rangeClosed(1000 - RunHistory.RUNS_KEPT, 1000).forEach(run -> write(String.valueOf(run), 7));
         int bytes = feed.getSerializedSize();
-        IntStream.rangeClosed(1001, 9000).forEach(run -> write(String.valueOf(run), 7));
+        IntStream.rangeClosed(1001, 8000).forEach(run -> write(String.valueOf(run), 7));
 
         assertThatThrownBy(() -> begin("1000", 7))
-                .hasMessageContainingAll("has had run 9000", "--feed hourly-backfill");
+                .hasMessageContainingAll("has had run 8000", "--feed hourly-backfill");
         assertThat(feed.getSerializedSize()).isEqualTo(bytes);
         assertThat(feed.getEpoch()).isOne();
     }
@@ -75,6 +76,14 @@ class FileRunTest {
         dataset.setLossesAccepted(1);
         marks = List.of(FileRuns.end(10), FileRuns.end(30));
 
+        assertThatThrownBy(() -> begin("30", 7)).hasMessageContainingAll("from the run after 10 on", "first is run 20");
+        assertThatThrownBy(() -> begin("20", 8)).hasMessageContaining("other bytes");
+        assertThat(begin("20", 7)).isFalse();
+
+        // As release 0.6.0 stored it.
+        feed = feed.toBuilder()
+                .setRun(feed.getRun().toBuilder().clearEarlierNumbers().clearEarlierChecksums())
+                .build();
         assertThatThrownBy(() -> begin("30", 7)).hasMessageContaining("from the run after 10 on");
         assertThatThrownBy(() -> begin("20", 7)).hasMessageContaining("--confirm=unfinished-input@10");
         confirmed = Confirmed.parse("unfinished-input@10");
@@ -84,6 +93,102 @@ class FileRunTest {
         assertThat(begin("20", 7)).isFalse();
         marks = List.of(FileRuns.end(20), FileRuns.end(30));
         assertThat(begin("30", 7)).isFalse();
+    }
+
+    /** S1894. */
+    @Test
+    void afterARestoreOnlyTheNextMissingRunIsTakenAndWithItsOwnBytes() {
+        write("10", 1);
+        Feed saved = feed;
+        write("20", 2);
+        write("30", 3);
+        restore(saved, Resends.Awaited.newBuilder().setRun(30).setRecord(feed.getRun()));
+        marks = List.of(FileRuns.end(10));
+
+        assertThatThrownBy(() -> begin("40", 4)).hasMessageContainingAll("after run 10", "--caught-up hourly");
+        assertThatThrownBy(() -> begin("30", 3)).hasMessageContaining("The first is run 20");
+        assertThatThrownBy(() -> begin("11", 3)).hasMessageContaining("The first is run 20");
+        assertThatThrownBy(() -> begin("20", 3)).hasMessageContaining("--confirm=changed-input@20");
+        write("20", 2);
+
+        // A loss has taken the end of the run that was just sent again.
+        dataset.setLossesAccepted(1);
+        marks = List.of(FileRuns.end(20), List.of(20L, 5L, 2L));
+        assertThatThrownBy(() -> begin("30", 3)).hasMessageContaining("The first is run 20");
+        marks = List.of(FileRuns.end(20));
+        confirmed = Confirmed.parse("changed-input@30");
+        assertThat(begin("30", 9)).isTrue();
+    }
+
+    @Test
+    void whereNothingSaysWhichRunIsNextOnlyTheNextNumberNeedsNoWord() {
+        write("10", 1);
+        restore(feed, Resends.Awaited.newBuilder().setUntilTold(true));
+        marks = List.of(FileRuns.end(10));
+
+        assertThatThrownBy(() -> begin("12", 3)).hasMessageContainingAll("Nothing says", "unfinished-input@10");
+        write("11", 2);
+        marks = List.of(FileRuns.end(11));
+        confirmed = Confirmed.parse("unfinished-input@11");
+        assertThat(begin("20", 3)).isTrue();
+    }
+
+    @Test
+    void aFeedThatBeganAfterTheBackupBeginsWithItsFirstRun() {
+        Feed saved = feed;
+        write("10", 1);
+        write("20", 2);
+        restore(saved, Resends.Awaited.newBuilder().setRun(20).setRecord(feed.getRun()));
+
+        assertThatThrownBy(() -> begin("20", 2)).hasMessageContaining("The first is run 10");
+        assertThat(begin("10", 1)).isTrue();
+    }
+
+    @Test
+    void aNewRunEndsTheWaitAfterALossOnlyIfNothingIsMissing() {
+        write("5", 7);
+        restore(feed, Resends.Awaited.newBuilder().setRun(5).setRecord(feed.getRun()));
+        dataset.setLossesAccepted(1);
+        FileRun next = new FileRun("6", 8);
+
+        marks = List.of(FileRuns.end(5), List.of(5L, 0L, 2L));
+        assertThat(next.findsNothingMissing(dataset.build(), 0, (asked, wanted) -> marks))
+                .isFalse();
+        assertThatThrownBy(() -> begin("6", 8)).hasMessageContaining("has not finished run 5");
+        marks = List.of(FileRuns.end(5), FileRuns.end(5));
+        assertThat(next.findsNothingMissing(dataset.build(), 0, (asked, wanted) -> marks))
+                .isTrue();
+    }
+
+    /** S1895. */
+    @Test
+    void inputsOfAnEarlierReleaseAreSentAgainInTheirOrderToo() {
+        Feed saved = feed.toBuilder().addInputs(hash("1")).setInputDetail(7).build();
+        restore(saved, Resends.Awaited.newBuilder().setUntilTold(true));
+        assertThatThrownBy(() -> begin("3", 9)).hasMessageContaining("from the run after 1 on");
+        assertThat(begin("2", 8)).isTrue();
+
+        feed = saved;
+        dataset.setLossesAccepted(1);
+        assertThatThrownBy(() -> begin("2", 8)).hasMessageContaining("The first is run 1");
+        write("1", 7);
+        assertThat(begin("2", 8)).isTrue();
+    }
+
+    @Test
+    void aRunOfAnEarlierEpochIsNeitherSentAgainNorPassedOverUnasked() {
+        write("5", 7);
+        feed = feed.toBuilder().setTrust(Feed.Trust.MAY_BE_PARTIAL).build();
+        write("6", 8);
+        dataset.setLossesAccepted(1);
+
+        assertThatThrownBy(() -> begin("5", 7)).hasMessageContaining("no longer has the record");
+        assertThatThrownBy(() -> begin("6", 8)).hasMessageContaining("unfinished-input@start");
+    }
+
+    private void restore(Feed saved, Resends.Awaited.Builder awaited) {
+        feed = saved;
+        dataset.clearFeeds().addFeeds(saved).setResends(Resends.newBuilder().addFeeds(awaited));
     }
 
     @Test
@@ -187,6 +292,9 @@ class FileRunTest {
 
     private boolean begin(String run, long checksum) {
         Feed.Builder changed = feed.toBuilder();
+        if (dataset.hasResends()) {
+            dataset.setFeeds(0, feed);
+        }
         boolean isNew =
                 new FileRun(run, checksum).begin(dataset.build(), changed, 1, (asked, wanted) -> marks, confirmed);
         feed = changed.build();

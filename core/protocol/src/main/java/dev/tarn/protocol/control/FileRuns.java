@@ -21,6 +21,11 @@ public final class FileRuns {
         return feed.hasRun() || feed.getInputsCount() > 0;
     }
 
+    /** Whether its last input was begun by release 0.5.0 or earlier, whose marks have no run's number. */
+    public static boolean isUnnumbered(FeedOrBuilder feed) {
+        return feed.hasRun() ? feed.getRun().getUnnumberedMarks() : feed.getInputsCount() > 0;
+    }
+
     /** Whether a restore has replaced the version's rows since the feed's highest run began, and left the feed's marks as they were. */
     public static boolean wasLeftByRestore(DatasetOrBuilder dataset, Version version, FeedOrBuilder feed) {
         return isOfFiles(feed)

@@ -145,6 +145,7 @@ public final class DatasetRules {
             if (deleted.hasLedger()) {
                 state.putLeftLedgers(deleted.getId(), deleted.getSpec());
             }
+            SentFeeds.keep(state, deleted);
             state.removeDatasets(command.getDataset());
             Revisions.noteDeletion(state, command.getDataset(), offset);
         }

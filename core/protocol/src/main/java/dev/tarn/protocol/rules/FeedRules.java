@@ -44,6 +44,11 @@ public final class FeedRules {
         return feed.getName().startsWith(UNNAMED);
     }
 
+    /** Unnamed inputs need no marks to be safe, as a rerun of one is then refused. */
+    public static boolean isNamed(FeedOrBuilder feed) {
+        return !feed.getName().isEmpty() && !isUnnamed(feed);
+    }
+
     /** Past the end of the list, it has no name and no epoch. */
     public static Feed at(DatasetOrBuilder dataset, int index) {
         return index < dataset.getFeedsCount() ? dataset.getFeeds(index) : Feed.getDefaultInstance();
@@ -177,6 +182,7 @@ public final class FeedRules {
         if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
         }
+        ResendRules.passOn(dataset, index, after);
         ResendRules.requireOpenFor(dataset, index, now, after);
         if (States.inFormat(state, 5) && (now.getPaused() || after.getPaused())) {
             dataset.setRestoreSteps(dataset.getRestoreSteps() + 1);

@@ -12,6 +12,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Resends;
 import dev.tarn.proto.RunningRestore;
 import dev.tarn.proto.RunningRestore.Stage;
+import dev.tarn.proto.SentFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
@@ -108,6 +109,8 @@ public final class RestoreRules {
         }
         if (restore.getRewinds()) {
             ResendRules.atHold(dataset, begin).ifPresent(restore::setResends);
+        } else {
+            ResendRules.requireFeedsMayStay(dataset);
         }
         // Each restore has two spare epochs: one for its marks, and the next to empty those.
         dataset.setRestoreSteps(dataset.getRestoreSteps() + 2)
@@ -145,7 +148,11 @@ public final class RestoreRules {
             throw Rejections.invalid("The restore's push doesn't fit the dataset's feeds");
         }
         push.addAllKeptLosses(begin.getRestoredOriginsList());
-        Optional<Resends> resends = ResendRules.atLoad(dataset, feeds);
+        long source = begin.getExported().getWrites().getDatasetId();
+        Optional<List<SentFeed>> sentThere =
+                source == dataset.getId() ? Optional.of(List.of()) : SentFeeds.of(state, source);
+        push.setFeedsUnknown(restore.getRewinds() && sentThere.isEmpty());
+        Optional<Resends> resends = ResendRules.atLoad(dataset, feeds, sentThere.orElse(List.of()));
         resends.ifPresent(dataset.getRestoreBuilder().clearResends()::setResends);
         dataset.getRestoreBuilder()
                 .setStage(Stage.LOADING)

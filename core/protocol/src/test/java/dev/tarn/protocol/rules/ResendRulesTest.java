@@ -160,6 +160,66 @@ class ResendRulesTest {
         assertThat(awaited()).containsExactly(0, 2);
     }
 
+    /** S1894. */
+    @Test
+    void anAwaitedFeedTakesNoNewRunAndNoUncheckedOne() {
+        restore(true, TOPIC, files(3));
+
+        assertThatThrownBy(() -> put(1, feed -> feed.setRun(files(6).getRun()), false))
+                .hasMessageContaining("would shut the missing runs out");
+        assertThatThrownBy(() ->
+                        put(1, feed -> feed.setRun(files(5).getRun().toBuilder().setPrevious(3)), false))
+                .hasMessageContaining("`tarn` of this release");
+        put(1, feed -> feed.setRun(files(4).getRun().toBuilder().setPrevious(3)), false);
+    }
+
+    /** S1895. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRunEndsTheWaitForInputsWithoutNumbers(boolean byLoss) {
+        Feed saved = files(1).toBuilder().clearRun().addInputs(11).build();
+        tarn.edit(
+                "a",
+                dataset -> dataset.setFeeds(1, saved.toBuilder().addInputs(12).addInputs(13)));
+        if (byLoss) {
+            tarn.run("a", Command.newBuilder().setAcceptLoss(Operator.NOTHING));
+            tarn.edit("a", dataset -> dataset.clearLossUnmarked());
+        } else {
+            restore(false, TOPIC, saved);
+        }
+
+        put(1, feed -> feed.setRun(files(2).getRun().toBuilder().setGeneration(byLoss ? 1 : 0)), false);
+        assertThat(awaited()).contains(1);
+        restore(false, TOPIC, files(2));
+        assertThat(ResendRules.explain(tarn.dataset("a"))).contains("hourly (each missing run, and then --caught-up)");
+    }
+
+    @Test
+    void aBackupWithRunsThatTheDatasetHasGivenUpIsAwaitedUntilTold() {
+        restore(false, TOPIC, files(7));
+
+        put(1, feed -> feed.setRun(files(8).getRun()), false);
+
+        assertThat(awaited()).contains(1);
+    }
+
+    /** W1896. */
+    @Test
+    void noRestoreLeavesFeedsThatAreAwaited() {
+        restore(false, TOPIC, files(3));
+        Command.Builder leaving = Command.newBuilder()
+                .setBeginRestore(BeginRestore.newBuilder()
+                        .setId(9)
+                        .setConfirmed(true)
+                        .addDatasetIds(tarn.dataset("a").getId()));
+
+        assertThatThrownBy(() -> tarn.run("a", leaving)).hasMessageContaining("Restore without --leave-feeds");
+
+        put(0, feed -> feed, true);
+        put(1, feed -> feed, true);
+        tarn.run("a", leaving);
+    }
+
     private static Feed files(long run) {
         return Feed.newBuilder()
                 .setName("hourly")

@@ -108,6 +108,28 @@ class AwkwardRestoresIT extends FedDataset {
         assertThat(refusal("export NAME " + dir.resolve("set.avro"))).contains("ties", "--confirm=partial-export");
     }
 
+    /** W1908. */
+    @Test
+    void everyFormatOfRowsNamesWhatItLoses() throws Exception {
+        name = "lossy-lines";
+        String schema = """
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "t", "type": "long"}%s]}""";
+        tarn("dataset create NAME --key id --partitions 1 --order-by t --schema "
+                + file("schema", schema.formatted(", {\"name\": \"gone\", \"type\": \"long\", \"default\": 0}")));
+        tarn("push NAME " + file("night.csv", "id,t,gone\n1,1,3\n2,1,3\n"));
+        tarn("export NAME " + dir.resolve("whole.jsonl"));
+        tarn("write NAME --delete " + file("deletes.csv", "id,t\n2,5\n"));
+        tarn("dataset schema NAME " + file("narrower", schema.formatted("")));
+
+        for (String ending : List.of(".jsonl", ".jsonl.gz", ".avro")) {
+            assertThat(refusal("export NAME " + dir.resolve("rows" + ending)))
+                    .contains("the order of 1 delete", "removed fields [gone]");
+            assertThat(refusal("export NAME --batch 1 " + dir.resolve("batch" + ending)))
+                    .contains("removed fields [gone]");
+            tarn("export NAME --confirm=partial-export " + dir.resolve("accepted" + ending));
+        }
+    }
+
     @Test
     void aGrownDatasetsBackupTakesRunningFeedsBack() throws Exception {
         create("grown-fed", "--retire-after 2s");

@@ -255,7 +255,7 @@ class BackupIT {
                 dataset,
                 0,
                 paused.setEpoch(paused.getEpoch() + 1).build());
-        cluster.tarn("export", "halfway", path("second.backup"));
+        cluster.tarn("export", "halfway", path("second.backup"), "--confirm=partial-export");
 
         assertThat(List.of(
                         cluster.run("write", "halfway", file("next.jsonl", "{'id':'k','a':2}"), "--feed=f", "--run=2")

@@ -2,14 +2,19 @@ package dev.tarn.e2e.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Release 0.5.0 made the backup on a cluster whose log was three stock brokers. See journal/trials/move-from-existing-kafka.py. */
 class MoveFromKafkaIT {
@@ -18,11 +23,13 @@ class MoveFromKafkaIT {
     private final TestCluster cluster = TestCluster.sharedOneRegion();
 
     @Test
-    void aBackupBringsRowsWriteIdsAndErasuresToLogNodes() throws Exception {
+    void aBackupBringsRowsWriteIdsAndErasuresToLogNodes(@TempDir Path dir) throws Exception {
         cluster.tarn("dataset", "restore", BACKUP);
         cluster.tarn("restore", "moved-members", BACKUP);
         // The feed was stopped before the backup, and doesn't run here.
         cluster.tarn("feeds", "moved-members", "--caught-up", "events@1n3nlbloeired");
+        cluster.tarn(feed(dir, "first"));
+        cluster.tarn(feed(dir, "second"));
         try (TarnClient client = TarnClient.connect(cluster.file(), "east")) {
             List<RecordWrite> writes = List.of(
                     RecordWrite.add("p1", Map.of("n", 10)).withId("first"),
@@ -39,5 +46,16 @@ class MoveFromKafkaIT {
                         "{'id':'p99','n':99,'s':''}")
                 .noneMatch(row -> row.contains("'p2'"))
                 .hasSize(101);
+
+        // Only the old cluster knew which feeds began after the backup.
+        String refusal = cluster.run(feed(dir, "later")).stderr();
+        assertThat(refusal).contains("lacks the feed later", "Nothing was saved");
+        cluster.tarn(ObjectArrays.concat(
+                feed(dir, "later"), refusal.replaceAll("(?s).*(--confirm=earlier-dataset@\\w+).*", "$1")));
+    }
+
+    private static String[] feed(Path dir, String name) throws IOException {
+        Path file = Files.writeString(dir.resolve("rows.csv"), "id,n\np99,99\n");
+        return new String[] {"write", "moved-members", file.toString(), "--merge", "--feed", name, "--run=1"};
     }
 }

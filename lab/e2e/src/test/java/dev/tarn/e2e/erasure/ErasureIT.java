@@ -358,8 +358,9 @@ class ErasureIT {
 
     private String exported(String name, String... options) throws IOException {
         Path out = Files.createTempDirectory(dir, "export").resolve("out.jsonl");
-        cluster.tarn(Stream.concat(Stream.of("export", name, out.toString()), Stream.of(options))
-                .toArray(String[]::new));
+        cluster.tarn(
+                Stream.concat(Stream.of("export", name, out.toString(), "--confirm=partial-export"), Stream.of(options))
+                        .toArray(String[]::new));
         return Files.readAllLines(out).stream()
                 .filter(line -> line.contains("item"))
                 .collect(Collectors.joining("\n"));

@@ -115,6 +115,84 @@ class NumberedRunsIT extends FedDataset {
         assertThat(rows()).containsExactly("1=4095", "2=4095", "3=4095", "4=4095", "5=1");
     }
 
+    /** S1894 and W1896. */
+    @Test
+    void aRestoreTakesTheMissingRunsInTheirOrder() throws Exception {
+        create("runs-missing", "");
+        tarn(power(1));
+        Path monday = dir.resolve("monday.backup");
+        Path friday = dir.resolve("friday.backup");
+        tarn("export NAME " + monday);
+        tarn(power(3));
+        tarn(power(5));
+        tarn("export NAME " + friday);
+
+        tarn("restore NAME --confirm " + monday);
+        assertThat(refusal("restore NAME --confirm --leave-feeds " + friday)).contains("Restore without --leave-feeds");
+        assertThat(refusal(power(6))).contains("has not finished run 5");
+        assertThat(refusal(power(5))).contains("The first is run 3");
+        assertThat(refusal(adding(3, "1,1\n"))).contains("--confirm=changed-input@3");
+        IntStream.of(3, 5, 6).mapToObj(this::power).forEach(this::tarn);
+        assertThat(rows()).containsExactly("1=106", "2=106", "3=106", "4=106");
+
+        tarn("restore NAME --confirm " + monday);
+        tarn("restore NAME --confirm " + friday);
+        tarn(adding(6, "1,1\n") + " --confirm=changed-input@6");
+        assertThat(rows()).containsExactly("1=43", "2=42", "3=42", "4=42");
+    }
+
+    /** S1701. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewDatasetAwaitsTheFeedsThatBeganAfterItsBackup(boolean isDeleted) throws Exception {
+        create("runs-later-" + isDeleted, "");
+        createTopic(1);
+        String write = "write NAME --replace " + file("newest.csv", "id,n\n1,1000\n5,1000\n");
+        tarn(write);
+        Path backup = dir.resolve("all.backup");
+        tarn("export NAME " + backup);
+        tarn(power(3));
+        tarn(power(5));
+        send(0, 5, "{'id':5,'n':7}");
+        tarn(ingest("--from-beginning --replace"));
+        if (isDeleted) {
+            tarn("dataset delete NAME --confirm");
+        } else {
+            create(name + "-copy", "");
+        }
+
+        tarn("restore " + (isDeleted ? "" : "NAME ") + backup);
+        assertThat(refusal(write)).contains("hourly (each missing run", topic + "@");
+        assertThat(refusal(power(5))).contains("The first is run 3");
+        tarn(power(3));
+        tarn(power(5));
+        tarn(ingest("--from-beginning --replace"));
+        assertThat(refusal(write)).contains("--caught-up hourly").doesNotContain(topic + "@");
+        assertThat(rows()).contains("1=1040", "5=7");
+        tarn("feeds NAME --caught-up hourly");
+        tarn(write);
+        assertThat(rows()).contains("1=1000", "5=1000");
+    }
+
+    /** W1911. */
+    @Test
+    void theBacklogAfterARestoreHasTheMissingMessages() throws Exception {
+        create("runs-backlog", "");
+        createTopic(2);
+        IntStream.range(0, 4).forEach(i -> send(i % 2, i, "{'id':" + i + ",'n':1}"));
+        tarn(ingest("--add n"));
+        Path backup = dir.resolve("all.backup");
+        tarn("export NAME " + backup);
+        IntStream.range(0, 7).forEach(i -> send(i % 2, i, "{'id':" + i + ",'n':1}"));
+        tarn(ingest("--add n"));
+        String feeds = ingest("").replaceAll("ingest NAME --once (--brokers \\S+).*", "feeds NAME $1");
+
+        tarn("restore NAME --confirm " + backup);
+        assertThat(tarn(feeds).at("/feeds/0/backlog").asInt()).isEqualTo(7);
+        tarn(ingest("--add n"));
+        assertThat(tarn(feeds).at("/feeds/0/backlog").asInt(-1)).isZero();
+    }
+
     private String power(int run) {
         return adding(run, "1,N\n2,N\n3,N\n4,N\n".replace("N", String.valueOf(1 << run)));
     }

@@ -74,7 +74,9 @@ class CheckpointIT {
         await().atMost(PATIENCE).until(() -> awaitExpected("waits") >= before + 4);
         Path exported = dir.resolve("waits.jsonl");
         await().atMost(PATIENCE)
-                .until(() -> cluster.run("export", "waits", exported.toString()).exitCode() == 0);
+                .until(() -> cluster.run("export", "waits", exported.toString(), "--confirm=partial-export")
+                                .exitCode()
+                        == 0);
         assertThat(exported).isEmptyFile();
 
         post("waits/write", Map.of("writes", List.of(Map.of("key", 1, "set", Map.of("x", 5)))));

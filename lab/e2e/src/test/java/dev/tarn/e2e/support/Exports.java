@@ -10,12 +10,15 @@ import java.util.List;
 public final class Exports {
     private Exports() {}
 
-    /** The sorted lines of {@code tarn export}, with ' in place of ". */
+    /** The sorted lines of {@code tarn export}, with ' in place of ". They are only read, so they needn't have all that a restore needs. */
     public static List<String> rows(TestCluster cluster, String dataset, String... options) throws IOException {
         Path folder = Files.createTempDirectory("export");
         Path file = folder.resolve("rows.jsonl");
         try {
-            cluster.tarn(ObjectArrays.concat(new String[] {"export", dataset, file.toString()}, options, String.class));
+            cluster.tarn(ObjectArrays.concat(
+                    new String[] {"export", dataset, file.toString(), "--confirm=partial-export"},
+                    options,
+                    String.class));
             return Files.readAllLines(file).stream()
                     .map(line -> line.stripTrailing().replace('"', '\''))
                     .sorted()

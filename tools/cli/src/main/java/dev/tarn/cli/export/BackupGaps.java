@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 
-/** What a dataset has that a restore from its Avro export would not bring back. Any thread may call. */
+/** What a dataset has that a restore from its export to Avro or JSON Lines would not bring back. Any thread may call. */
 final class BackupGaps {
     private final Dataset dataset;
     private final Set<String> removedFields = new ConcurrentSkipListSet<>();
@@ -21,6 +21,7 @@ final class BackupGaps {
     private final LongAdder orderedDeletes = new LongAdder();
     private final LongAdder hiddenTies = new LongAdder();
     private final LongAdder unordered = new LongAdder();
+    private final LongAdder oversized = new LongAdder();
 
     BackupGaps(Dataset dataset) {
         this.dataset = dataset;
@@ -32,6 +33,9 @@ final class BackupGaps {
     }
 
     void addRow(DatasetCodec codec, byte[] value) {
+        if (!fits(value)) {
+            oversized.increment();
+        }
         if (codec.isBytes()) {
             return;
         }
@@ -61,15 +65,25 @@ final class BackupGaps {
             gaps.add("the last puts of " + Output.count(hiddenTies.sum(), "updated row")
                     + ", by which ties of their order go");
         }
-        if (!removedFields.isEmpty()) {
-            gaps.add("the values of the removed fields " + removedFields);
-        }
+        gaps.addAll(ofRows());
         if (expires() && States.hasPushedRows(dataset, States.currentVersion(dataset))) {
             gaps.add("which values expire: after `tarn push` none would, and after `tarn write` all");
         }
         if (unordered.sum() > 0) {
             gaps.add("the expiry of its values: `tarn write` refuses " + Output.count(unordered.sum(), "row")
                     + " without an order, so only `tarn push` takes it");
+        }
+        return gaps;
+    }
+
+    /** What the rows themselves lose, whatever was streamed. */
+    List<String> ofRows() {
+        List<String> gaps = new ArrayList<>();
+        if (!removedFields.isEmpty()) {
+            gaps.add("the values of the removed fields " + removedFields);
+        }
+        if (oversized.sum() > 0) {
+            gaps.add(Output.count(oversized.sum(), "row") + " too large for a loader, which would refuse the file");
         }
         return gaps;
     }

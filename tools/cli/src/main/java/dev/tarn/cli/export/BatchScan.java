@@ -10,6 +10,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.PushedRows;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.rows.EventNotes;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,6 +23,7 @@ public final class BatchScan {
     private final ExportFile out;
     private final long ledgerEnd;
     private final ErasedKeys erased;
+    private final BackupGaps gaps;
     private final LongAdder deletes = new LongAdder();
 
     public BatchScan(TarnClient client, Dataset dataset, ExportFile out) {
@@ -29,6 +31,7 @@ public final class BatchScan {
         this.dataset = dataset;
         this.codec = DatasetCodec.of(dataset);
         this.out = out;
+        gaps = new BackupGaps(dataset);
         ledgerEnd = dataset.hasLedger()
                 ? TarnClient.await(
                         client.admin().erasures(dataset.getSpec().getName()).ledgerEnd(dataset.getId()))
@@ -50,6 +53,11 @@ public final class BatchScan {
         return deletes.sum();
     }
 
+    /** What a push of the file would not bring back. */
+    List<String> gaps() {
+        return gaps.ofRows();
+    }
+
     private void addErasures() {
         TarnClient.await(Ledger.of(client.log(), dataset).read(0, ledgerEnd, entries -> {
             entries.stream()
@@ -65,6 +73,9 @@ public final class BatchScan {
             deletes.increment();
         } else if (!erased.contains(codec.placement(), key)) {
             out.add(codec, key, value.get());
+            if (!out.isBackup()) {
+                gaps.addRow(codec, value.get());
+            }
         }
     }
 }

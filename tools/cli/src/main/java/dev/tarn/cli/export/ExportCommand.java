@@ -2,6 +2,7 @@ package dev.tarn.cli.export;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -43,6 +44,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -122,9 +124,13 @@ public final class ExportCommand extends Subcommand {
         Dataset dataset = PushSchemas.preview(served, push.getId());
         Exported age = batchAge(client.admin().state(), dataset, push);
         try (ExportFile out = new ExportFile(file, dataset, age)) {
-            long deletes = new BatchScan(client, dataset, out).run(push);
+            BatchScan scan = new BatchScan(client, dataset, out);
+            long deletes = scan.run(push);
             long rows = out.finish(age);
-            print(Output.object().put("rows", rows), saved(rows) + ".");
+            ObjectNode document = Output.object().put("rows", rows);
+            scan.gaps().forEach(document.putArray("not_kept")::add);
+            print(document, saved(rows) + ".");
+            reportGaps(scan.gaps());
             if (push.getPatch() && deletes > 0 && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
                 note("The patch also has " + Output.count(deletes, "delete")
                         + ", which no export holds. To accept the file, add " + Check.PARTIAL_EXPORT.flag());
@@ -303,7 +309,10 @@ public final class ExportCommand extends Subcommand {
         long version = States.currentVersion(dataset).getNumber();
         ObjectNode document =
                 Output.object().put("rows", rows).put("version", version).put("lag_ms", lagMs);
-        scan.gaps().forEach(document.putArray("not_kept")::add);
+        Set<String> unmarked = scan.feedsWithoutMarks();
+        ArrayNode notKept = document.putArray("not_kept");
+        scan.gaps().forEach(notKept::add);
+        unmarked.forEach(feed -> notKept.add("the marks of the feed " + feed));
         document.put("log_answered", scan.isCurrent() && state.doubt().isEmpty())
                 .putArray("oversized_keys")
                 .addAll(scan.oversizedKeys());
@@ -332,8 +341,19 @@ public final class ExportCommand extends Subcommand {
             note(
                     "The log doesn't confirm that no write is missing, so the export has what the furthest replicas hold.");
         }
-        if (!scan.gaps().isEmpty() && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
-            note("A restore from this file would not bring back " + String.join("; nor ", scan.gaps())
+        reportGaps(scan.gaps());
+        if (!unmarked.isEmpty() && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
+            note("The backup has the rows, but not the marks of the feeds " + unmarked
+                    + ", so its restore couldn't have them send what it lacks. That happens during a restore or the"
+                    + " acceptance of a loss, and when a feed begins or is replayed during the export. Once that has"
+                    + " ended, export again. To accept this backup, add " + Check.PARTIAL_EXPORT.flag());
+            markFailed();
+        }
+    }
+
+    private void reportGaps(List<String> gaps) {
+        if (!gaps.isEmpty() && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
+            note("A restore from this file would not bring back " + String.join("; nor ", gaps)
                     + ". A file that ends in .backup keeps everything. To accept this one, add "
                     + Check.PARTIAL_EXPORT.flag());
             markFailed();

@@ -67,6 +67,7 @@ public final class ServerScan {
     private final @Nullable StreamEnds ends;
     private final ExportFile out;
     private final BackupGaps gaps;
+    private final SavedMarks marks = new SavedMarks();
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final LongAccumulator highestMs = new LongAccumulator(Math::max, 0);
     private final Map<Integer, Long> rowsEnds = new ConcurrentHashMap<>();
@@ -122,7 +123,12 @@ public final class ServerScan {
 
     /** What a restore from the file would not bring back. */
     List<String> gaps() {
-        return out.isAvro() ? gaps.list() : List.of();
+        return out.isBackup() ? List.of() : gaps.list();
+    }
+
+    /** The feeds of which a backup can't say how far they had come. */
+    Set<String> feedsWithoutMarks() {
+        return marks.missing(dataset.getSpec(), out.isPart());
     }
 
     /** Of the rows that are left out, because no reply could hold them, or no loader take them back. */
@@ -244,7 +250,7 @@ public final class ServerScan {
             return;
         }
         out.add(codec, key, value);
-        if (out.isAvro()) {
+        if (!out.isBackup()) {
             gaps.addRow(codec, value);
         }
     }
@@ -256,6 +262,9 @@ public final class ServerScan {
         }
         if (key.hasRow() && !codec.isBytes()) {
             codecWith(ValueCodec.schemaId(key.getRow().asReadOnlyByteBuffer()));
+        }
+        if (key.hasMarks()) {
+            marks.add(key.getMarks());
         }
         out.add(key);
     }

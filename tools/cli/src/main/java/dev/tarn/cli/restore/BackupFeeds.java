@@ -72,9 +72,8 @@ public final class BackupFeeds {
         }
     }
 
-    /** Unnamed inputs need no marks to be safe, as a rerun of one is then refused. */
     private static boolean hasNamed(List<Feed> feeds) {
-        return feeds.stream().anyMatch(feed -> !feed.getName().isEmpty() && !FeedRules.isUnnamed(feed));
+        return feeds.stream().anyMatch(FeedRules::isNamed);
     }
 
     private static List<Integer> placement(DatasetSpec spec) {

@@ -11,9 +11,11 @@ import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.Compression;
@@ -91,7 +93,7 @@ final class DatasetRestore {
                 keys += all.get(i).upload(jobs.get(i), notes);
             }
             long version = await(restore.serve());
-            jobs.forEach(job -> noteLostMarks(job.dataset(), notes));
+            jobs.forEach(job -> noteFeeds(job.dataset(), notes));
             return new Result(
                     version,
                     keys,
@@ -133,7 +135,15 @@ final class DatasetRestore {
                 .keys();
     }
 
-    private static void noteLostMarks(Dataset begun, Consumer<String> notes) {
+    private static void noteFeeds(Dataset begun, Consumer<String> notes) {
+        if (States.push(begun, begun.getRestore().getPushId())
+                .filter(Push::getFeedsUnknown)
+                .isPresent()) {
+            notes.accept(
+                    "This cluster has no record of the backup's dataset, so "
+                            + begun.getSpec().getName()
+                            + " can't wait for a feed that began after the backup. Run any such feed before the other writers.");
+        }
         for (Feed feed : begun.getRestore().getFeedsList()) {
             if (feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty()) {
                 notes.accept("A loss of the log has taken the record of what the feed " + feed.getName()

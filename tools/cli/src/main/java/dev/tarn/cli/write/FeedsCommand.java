@@ -94,10 +94,13 @@ public final class FeedsCommand extends Subcommand {
                                     feed.hasRun() ? Long.valueOf(feed.getRun().getNumber()) : null)
                             .put("unfinished", feed.getUnfinished())
                             .put("marks_lost", feed.getTrust() == Feed.Trust.LOST)
-                            .put("awaited", ResendRules.awaits(dataset, FeedRules.indexOf(dataset, feed.getName())));
+                            .put(
+                                    "awaited",
+                                    ResendRules.isClosedFor(dataset, FeedRules.indexOf(dataset, feed.getName())));
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
                     if (kafka != null) {
-                        FeedLag.of(dataset, feed.getName(), kafka).ifPresent(lag -> show(lag, row));
+                        FeedLag.of(client.admin(), dataset, feed.getName(), kafka)
+                                .ifPresent(lag -> show(lag, row));
                     }
                     feeds.add(row);
                 }

@@ -17,6 +17,8 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
 import dev.tarn.push.feed.FeedMarks;
@@ -54,6 +56,9 @@ final class FileFeed {
         this.dataset = dataset;
         run = input.number();
         long nowMs = await(Cut.logTime(client, dataset)).toEpochMilli();
+        Dataset before = FeedEpoch.current(client.admin(), dataset);
+        UnknownFeeds.requireNew(client, before, name, confirmed);
+        endNeedlessWait(before, name, input);
         AtomicBoolean isNew = new AtomicBoolean();
         epoch = FeedEpoch.open(client.admin(), dataset, name, feed -> {
             Dataset now = States.requireDataset(
@@ -65,6 +70,17 @@ final class FileFeed {
         numbersMarks = !epoch.feed().getRun().getUnnumberedMarks();
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
         ids = new FeedIds(rules, epoch, numbersMarks ? run : 0);
+    }
+
+    /** An accepted loss awaits every feed. If it took nothing of this one, the job's next run needs no operator. */
+    private void endNeedlessWait(Dataset now, String name, FileRun input) {
+        int index = FeedRules.indexOf(now, name);
+        if (ResendRules.awaits(now, index)
+                && !now.getLossUnmarked()
+                && !RestoreRules.holdsFeeds(now)
+                && input.findsNothingMissing(now, index, (asked, wanted) -> positions(now, asked, input, wanted))) {
+            new FeedEpoch(index, now.getFeeds(index), FeedRules.generation(now)).reportCaughtUp(client.admin(), now);
+        }
     }
 
     private List<List<Long>> positions(Dataset now, Feed feed, FileRun input, Predicate<List<List<Long>>> wanted) {

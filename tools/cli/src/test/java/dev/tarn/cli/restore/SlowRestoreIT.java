@@ -16,6 +16,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -223,6 +224,26 @@ class SlowRestoreIT {
         await(client.admin().describe(name));
         add("fed", "later");
         assertThat(rows()).contains("fed=2");
+    }
+
+    /** W1910. */
+    @Test
+    void aBackupThatIsMadeMeanwhileSaysThatItLacksTheMarks() throws IOException {
+        backUp("slow-backed-up", true);
+
+        restore(true, () -> {
+            for (String part : List.of("1/1", "1/2")) {
+                String file = dir.resolve(part.replace('/', '-') + ".backup").toString();
+                CommandResult export = cluster.run("export", name, file, "--of-version=0", "--part=" + part);
+                assertThat(export.stderr()).contains("not the marks of the feeds [hourly]");
+                assertThat(export.exitCode()).isOne();
+            }
+            assertThatThrownBy(() -> cluster.tarn(
+                            "export", name, dir.resolve("whole.backup").toString()))
+                    .hasMessageContaining("the marks of the feed");
+        });
+
+        cluster.tarn("export", name, dir.resolve("again.backup").toString());
     }
 
     /** S1501. */

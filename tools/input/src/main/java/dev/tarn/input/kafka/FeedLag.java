@@ -1,25 +1,35 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.base.Suppliers;
+import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far a feed's consumer group is behind its topic. It comes from Kafka alone, so it is right while the feed is stuck or down.
+ * How far a feed is behind its topic. It needs no running feed. The group's offsets say it, but after a restore or a loss only the marks do.
  *
- * @param messages the offsets between the group's and the topic's ends
- * @param caughtUpMs the dataset has every message that the topic had at this time. Empty if the group has never been caught up
+ * @param messages the offsets between the feed's and the topic's ends
+ * @param caughtUpMs the dataset has every message that the topic had at this time. Empty if that is unknown
  */
 public record FeedLag(long messages, OptionalLong caughtUpMs) {
-    /** Empty unless the feed with this name reads a topic of that Kafka cluster, through the group that the settings give. Blocks. */
-    public static Optional<FeedLag> of(Dataset dataset, String feed, Map<String, String> consumer) {
+    /**
+     * Empty unless the feed with this name reads a topic of that Kafka cluster, through the group that the settings give. Also empty if nothing
+     * says where it will go on. Blocks.
+     */
+    public static Optional<FeedLag> of(Admin admin, Dataset dataset, String feed, Map<String, String> consumer) {
         int at = feed.lastIndexOf('@');
         if (at <= 0) {
             return Optional.empty();
@@ -27,31 +37,79 @@ public record FeedLag(long messages, OptionalLong caughtUpMs) {
         String name = feed.substring(0, at);
         try (SourceTopic topic = new SourceTopic(name, Ingest.defaultGroup(dataset), consumer)) {
             return topic.exists() && feed.equals(name + "@" + topic.feedName())
-                    ? Optional.of(topic.lag())
+                    ? of(admin, dataset, feed, topic)
                     : Optional.empty();
         } catch (KafkaException e) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Can't ask for topic " + name + ": " + e.getMessage(), e);
         }
     }
 
-    /** The lists are by partition, and the ends were asked for after {@code askedMs}. */
-    static FeedLag of(
+    /** Any thread may ask. */
+    static Optional<FeedLag> of(Admin admin, Dataset dataset, String feed, SourceTopic topic) {
+        int index = FeedRules.indexOf(dataset, feed);
+        if (index < 0) {
+            return Optional.empty();
+        }
+        FeedEpoch epoch = new FeedEpoch(index, dataset.getFeeds(index), FeedRules.generation(dataset));
+        try {
+            return of(topic.standing(), epoch, Suppliers.memoize(() -> FeedMarks.ask(admin, dataset, epoch)));
+        } catch (TarnException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** A topic and its consumer group, by partition. The ends were asked for after {@code askedMs}. */
+    record Standing(
             String topic,
             List<Long> beginnings,
             List<Long> ends,
             Map<TopicPartition, OffsetAndMetadata> group,
-            long askedMs) {
+            long askedMs) {}
+
+    private static Optional<FeedLag> of(Standing now, FeedEpoch epoch, Supplier<FeedMarks> marks) {
         long messages = 0;
-        long caughtUpMs = askedMs;
-        for (int partition = 0; partition < ends.size(); partition++) {
-            TopicPartition source = new TopicPartition(topic, partition);
-            OffsetAndMetadata saved = group.getOrDefault(source, new OffsetAndMetadata(beginnings.get(partition)));
-            if (saved.offset() < ends.get(partition)) {
-                messages += ends.get(partition) - saved.offset();
-                caughtUpMs = Math.min(
-                        caughtUpMs, Note.parse(source, saved.metadata()).caughtUpMs());
+        long caughtUpMs = now.askedMs;
+        for (int partition = 0; partition < now.ends.size(); partition++) {
+            TopicPartition source = new TopicPartition(now.topic, partition);
+            long beginning = now.beginnings.get(partition);
+            OffsetAndMetadata saved = now.group.getOrDefault(source, new OffsetAndMetadata(beginning));
+            Note note = Note.parse(source, saved.metadata());
+            long offset = saved.offset();
+            if (isOutdated(note.round(), epoch)) {
+                if (epoch.feed().getPaused()) {
+                    return Optional.empty();
+                }
+                offset = Rounds.reached(
+                        marks.get().require(partition, ""), start(note.round(), epoch, partition, beginning));
+                note = Note.NONE;
+            }
+            if (offset < now.ends.get(partition)) {
+                messages += now.ends.get(partition) - offset;
+                caughtUpMs = Math.min(caughtUpMs, note.caughtUpMs());
             }
         }
-        return new FeedLag(messages, caughtUpMs > 0 ? OptionalLong.of(caughtUpMs) : OptionalLong.empty());
+        return Optional.of(new FeedLag(messages, caughtUpMs > 0 ? OptionalLong.of(caughtUpMs) : OptionalLong.empty()));
+    }
+
+    /** Whether a restore, a loss or a replay has come since the group saved its offset. */
+    private static boolean isOutdated(Note.@Nullable Round round, FeedEpoch epoch) {
+        return round == null
+                ? epoch.feed().getRestored() && epoch.feed().getUnclaimed()
+                : round.feed() != epoch.index()
+                        || round.epoch() != epoch.epoch()
+                        || round.generation() != epoch.generation();
+    }
+
+    /** Where the feed goes on if the rows have nothing of the partition. */
+    private static long start(Note.@Nullable Round round, FeedEpoch epoch, int partition, long beginning) {
+        if (round != null && round.isOf(epoch)) {
+            return round.start();
+        }
+        return partition < epoch.feed().getReplayFromCount() && !epoch.feed().getRestored()
+                ? epoch.feed().getReplayFrom(partition)
+                : beginning;
     }
 }

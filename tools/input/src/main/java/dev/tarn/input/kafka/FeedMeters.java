@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ final class FeedMeters implements AutoCloseable {
     /** The process's start stands in until the group has been caught up. It stays put while Kafka doesn't answer. */
     private volatile long caughtUpMs = System.currentTimeMillis();
 
-    FeedMeters(MeterRegistry registry, Supplier<FeedLag> lag) {
+    FeedMeters(MeterRegistry registry, Supplier<Optional<FeedLag>> lag) {
         FunctionCounter.builder("tarn.ingest.messages", this, meters -> (double) meters.counts.messages())
                 .register(registry);
         FunctionCounter.builder("tarn.ingest.skipped", this, meters -> (double) meters.counts.skipped())
@@ -36,7 +37,7 @@ final class FeedMeters implements AutoCloseable {
         counts = latest;
     }
 
-    private void keepAsking(Supplier<FeedLag> lag) {
+    private void keepAsking(Supplier<Optional<FeedLag>> lag) {
         try {
             while (true) {
                 ask(lag);
@@ -47,11 +48,11 @@ final class FeedMeters implements AutoCloseable {
         }
     }
 
-    private void ask(Supplier<FeedLag> lag) {
+    private void ask(Supplier<Optional<FeedLag>> lag) {
         try {
-            FeedLag now = lag.get();
-            backlog = (double) now.messages();
-            caughtUpMs = now.caughtUpMs().orElse(caughtUpMs);
+            Optional<FeedLag> now = lag.get();
+            backlog = now.map(known -> (double) known.messages()).orElse(Double.NaN);
+            now.ifPresent(known -> caughtUpMs = known.caughtUpMs().orElse(caughtUpMs));
         } catch (RuntimeException e) {
             backlog = Double.NaN;
             LOG.debug("The feed's backlog is unknown", e);

@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.Replays;
 import dev.tarn.push.write.Restore;
@@ -15,6 +16,7 @@ import dev.tarn.push.write.WriteRules;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -141,7 +143,7 @@ public final class Ingest {
     public Counts run(BooleanSupplier stop, @Nullable MeterRegistry metrics) {
         try (SourceTopic topic = new SourceTopic(options.topic, defaultGroup(dataset), options.consumer);
                 Consumer<byte[], byte[]> consumer = topic.newConsumer();
-                FeedMeters opened = metrics == null ? null : new FeedMeters(metrics, topic::lag)) {
+                FeedMeters opened = metrics == null ? null : new FeedMeters(metrics, () -> lag(topic))) {
             meters = opened;
             List<TopicPartition> partitions = topic.partitions(consumer);
             try (DatasetSink sink = new DatasetSink(client, schemas, topic, options)) {
@@ -168,6 +170,12 @@ public final class Ingest {
                     : new TarnException(
                             ErrorCode.UNAVAILABLE, "Can't read topic " + options.topic + ": " + cause.getMessage(), e);
         }
+    }
+
+    private Optional<FeedLag> lag(SourceTopic topic) {
+        Dataset now =
+                States.requireDataset(client.admin().state(), dataset.getSpec().getName(), dataset.getId());
+        return FeedLag.of(client.admin(), now, options.topic + "@" + topic.feedName(), topic);
     }
 
     /** False if it must start over. */

@@ -222,6 +222,17 @@ final class Rounds {
                 Math.min(start.position().offset(), lowestMark(positions, round.number(), round.start())));
     }
 
+    /** The offset below which every partition has the source's messages, by their marks. One without a mark has none from {@code start} on. */
+    static long reached(List<List<Long>> positions, long start) {
+        // A message's own mark goes on with the kind of its write.
+        List<List<Long>> next = positions.stream()
+                .map(mark -> mark.size() > OFFSET_AT + 1
+                        ? List.of(mark.get(ROUND_AT), mark.get(LEADER_AT), mark.get(OFFSET_AT) + 1)
+                        : mark)
+                .toList();
+        return lowestMark(next, highestRound(next), start);
+    }
+
     private static long highestRound(List<List<Long>> positions) {
         return positions.stream()
                 .filter(mark -> !mark.isEmpty())

@@ -136,7 +136,7 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
     }
 
     /** Any thread may ask. */
-    FeedLag lag() {
+    FeedLag.Standing standing() {
         List<TopicPartition> sources = first(currentPartitions());
         // What an open transaction holds back is no backlog.
         IsolationLevel level =
@@ -144,7 +144,7 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
                         .strip()
                         .toUpperCase(Locale.ROOT));
         long askedMs = System.currentTimeMillis();
-        return FeedLag.of(
+        return new FeedLag.Standing(
                 topic,
                 offsets(sources, OffsetSpec.earliest()),
                 offsets(sources, OffsetSpec.latest(), level),

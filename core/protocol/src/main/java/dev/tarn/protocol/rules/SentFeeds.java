@@ -1,0 +1,71 @@
+package dev.tarn.protocol.rules;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ClusterStateOrBuilder;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.LeftFeeds;
+import dev.tarn.proto.Resends;
+import dev.tarn.proto.SentFeed;
+import dev.tarn.protocol.control.FileRuns;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Says which feeds have sent anything to a dataset, also after it was deleted. A dataset that is made anew from its backup awaits those, since
+ * the backup lacks the feeds that began later.
+ */
+public final class SentFeeds {
+    /** For all deleted datasets together. */
+    private static final int MOST_BYTES = 128 << 10;
+
+    private SentFeeds() {}
+
+    /** Empty if the cluster can't tell, as for a dataset of another cluster. */
+    public static Optional<List<SentFeed>> of(ClusterStateOrBuilder state, long datasetId) {
+        Optional<Dataset> present = state.getDatasetsMap().values().stream()
+                .filter(dataset -> dataset.getId() == datasetId)
+                .findAny();
+        if (present.isPresent()) {
+            return present.map(SentFeeds::of);
+        }
+        Optional<LeftFeeds> left = state.getLeftFeedsList().stream()
+                .filter(entry -> entry.getDatasetId() == datasetId)
+                .findAny();
+        if (left.isPresent()) {
+            return left.map(LeftFeeds::getFeedsList).filter(feeds -> !feeds.isEmpty());
+        }
+        return state.getRetiredIdsList().contains(datasetId) ? Optional.of(List.of()) : Optional.empty();
+    }
+
+    private static List<SentFeed> of(DatasetOrBuilder dataset) {
+        return ResendRules.ownFeeds(dataset).getFeedsList().stream()
+                .map(awaited -> describe(dataset.getFeeds(awaited.getFeed()), awaited))
+                .toList();
+    }
+
+    private static SentFeed describe(Feed feed, Resends.Awaited awaited) {
+        SentFeed.Builder sent = SentFeed.newBuilder()
+                .setName(feed.getName())
+                .setSource(feed.getSource().isEmpty() ? awaited.getSource() : feed.getSource())
+                .setOfFiles(FileRuns.isOfFiles(feed) || awaited.hasRun() || awaited.getUntilTold());
+        return (awaited.hasRecord() ? sent.setRecord(awaited.getRecord()) : sent).build();
+    }
+
+    /** As the dataset is deleted. The oldest entries give up their feeds to make room. */
+    static void keep(ClusterState.Builder state, Dataset deleted) {
+        List<SentFeed> feeds = of(deleted);
+        if (feeds.isEmpty()) {
+            return;
+        }
+        state.addLeftFeedsBuilder().setDatasetId(deleted.getId()).addAllFeeds(feeds);
+        long bytes = 0;
+        for (int index = state.getLeftFeedsCount() - 1; index >= 0; index--) {
+            bytes += state.getLeftFeeds(index).getSerializedSize();
+            if (bytes > MOST_BYTES) {
+                state.getLeftFeedsBuilder(index).clearFeeds();
+            }
+        }
+    }
+}
