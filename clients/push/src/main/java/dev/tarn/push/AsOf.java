@@ -1,5 +1,6 @@
 package dev.tarn.push;
 
+import java.util.Optional;
 import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
@@ -108,8 +109,8 @@ public final class AsOf {
     }
 
     /** For a restore's push, which discards all streamed writes that the backup isn't known to have. See {@link RestoreJob}. */
-    static AsOf restoring(Exported backup, BeginPush ofRestore) {
-        return new AsOf((client, dataset) -> discardingAllBut(backup, NOW)
+    static AsOf restoring(Exported backup, Optional<Cut> taken, BeginPush ofRestore) {
+        return new AsOf((client, dataset) -> discardingAllBut(backup, taken.map(AsOf::cut).orElse(NOW))
                 .request(client, dataset)
                 .thenApply(begin -> begin.toBuilder()
                         .clearRowCuts()

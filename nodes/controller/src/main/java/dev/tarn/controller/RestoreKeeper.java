@@ -22,7 +22,8 @@ final class RestoreKeeper {
     private final StreamMarker marker;
     private Map<Step, Long> awaitedSinceMs = Map.of();
 
-    private record Step(long dataset, long restore, RunningRestore.Stage stage) {}
+    /** A renewal changes the spare epoch, and so begins the wait for the command anew. */
+    private record Step(long dataset, long restore, RunningRestore.Stage stage, long spareEpoch) {}
 
     private record Opening(long dataset, long resends) {}
 
@@ -45,7 +46,8 @@ final class RestoreKeeper {
             Step step = new Step(
                     dataset.getId(),
                     dataset.getRestore().getId(),
-                    dataset.getRestore().getStage());
+                    dataset.getRestore().getStage(),
+ dataset.getRestore().getSpareEpoch());
             if (RestoreRules.awaitsCommand(state, dataset)) {
                 awaited.put(step, awaitedSinceMs.getOrDefault(step, nowMs));
             }

@@ -142,6 +142,20 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
         }
     }
 
+    /** Whether {@link #readNotes} needs no rows. */
+    public boolean locatesNotes() {
+        for (Path path : paths) {
+            try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
+                if (!skipToNotes(reader)) {
+                    return false;
+                }
+            } catch (IOException | AvroRuntimeException e) {
+                throw InputSource.unreadable(name, e);
+            }
+        }
+        return true;
+    }
+
     /** Gives runs of whole keys, in no order and on so many threads at once. */
     public void readInParallel(int threads, Consumer<List<KeptKey>> action) {
         int runsPerPart = Math.max(1, 2 * threads / paths.size());
@@ -211,7 +225,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
     }
 
     /** It stays at the start unless a block begins there. A tool that writes the blocks anew may have kept the metadata. */
-    private static void skipToNotes(DataFileReader<?> reader) throws IOException {
+    private static boolean skipToNotes(DataFileReader<?> reader) throws IOException {
         long start = reader.previousSync();
         String place = Strings.nullToEmpty(reader.getMetaString(NOTES_KEY));
         Long position = Longs.tryParse(place.substring(place.indexOf('@') + 1), 16);
@@ -221,6 +235,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
                 reader.seek(start);
             }
         }
+        return position != null && reader.previousSync() == position;
     }
 
     private static void requireEnd(DataFileReader<?> reader, Path path, String name) throws IOException {

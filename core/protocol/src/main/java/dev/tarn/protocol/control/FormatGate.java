@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.protocol.ErrorCode;
@@ -74,7 +75,11 @@ public final class FormatGate {
             case PUT_FEED ->
                 Optional.of(new Need("A feed's run number", FORMAT_6))
                         .filter(unused -> command.getPutFeed().getAfter().hasRun());
-            case BEGIN_RESTORE -> Optional.of(new Need("A restore", FORMAT_6));
+            case BEGIN_RESTORE ->
+                Optional.of(
+                        command.getBeginRestore().getCutsFirst()
+                                ? new Need("A restore of a backup from before release 0.6.0", ControlFold.FORMAT)
+                                : new Need("A restore", FORMAT_6));
             case SCATTER -> Optional.of(new Need("Scattering a dataset", FORMAT_6));
             default -> Optional.empty();
         };

@@ -24,7 +24,8 @@ public final class Checkpoints {
 
     /** Whether one may begin. A user's patch is no obstacle. */
     public static boolean mayBegin(DatasetOrBuilder dataset) {
-        return running(dataset).allMatch(push -> PushKind.of(push) == PushKind.PATCH);
+        return !dataset.getRestore().getCutsFirst()
+                && running(dataset).allMatch(push -> PushKind.of(push) == PushKind.PATCH);
     }
 
     /** The latest as-of time at which a checkpoint outdates no running patch. */

@@ -84,7 +84,7 @@ public final class Patches {
     }
 
     /** Otherwise a slow nightly job would undo hourly ones. Before a dataset's first write, cuts say nothing of the data's age. */
-    static boolean staysOver(DatasetOrBuilder dataset, Push patch, Push full) {
+    public static boolean staysOver(DatasetOrBuilder dataset, Push patch, Push full) {
         boolean patchReaches = reaches(patch.getCutList(), full.getCutList());
         if (!patch.getLabel().equals(full.getLabel())) {
             return false;

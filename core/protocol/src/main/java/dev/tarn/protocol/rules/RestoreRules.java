@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
  * HOLDING or LOADING to RESUMING  It is undone, and the feeds keep their own marks. That happens if it or its push is aborted, a loss is
  *                                 accepted, another member's restore is undone, or the command falls silent.
  * HOLDING or LOADING to HOLDING   Another restore takes its place.
+ * HOLDING to HOLDING              The command has taken the cut itself, and shows that it is still reading an old backup's notes.
  * </pre>
  */
 public final class RestoreRules {
@@ -79,6 +80,9 @@ public final class RestoreRules {
         if (begin.getId() == 0 || !begin.getDatasetIdsList().contains(dataset.getId())) {
             throw Rejections.conflict(name + " was made anew as the restore began. Nothing was changed. Run it again");
         }
+        if (begin.getRenews()) {
+            requireHolding(dataset, begin.getId());
+        }
         if (dataset.hasRestore() && !mayBeUndone(dataset)) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "An earlier restore of " + name + " is still ending");
         }
@@ -91,6 +95,7 @@ public final class RestoreRules {
                 .setId(begin.getId())
                 .setStage(Stage.HOLDING)
                 .setConfirmed(begin.getConfirmed())
+                .setCutsFirst(begin.getCutsFirst())
                 .setRewinds(begin.getRewoundIdsList().contains(dataset.getId()))
                 .addAllHeldFeeds(earlier.getHeldFeedsList())
                 .setLossesAccepted(dataset.getLossesAccepted());
@@ -130,12 +135,10 @@ public final class RestoreRules {
     static void load(ClusterState.Builder state, Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
         String name = dataset.getSpec().getName();
         RunningRestore restore = dataset.getRestore();
-        if (restore.getId() != begin.getRestoreId() || restore.getStage() != Stage.HOLDING) {
-            throw Rejections.conflict("The restore of " + name + " was undone, or another has taken its place");
-        }
+        requireHolding(dataset, begin.getRestoreId());
         requireConfirmed(dataset, restore.getConfirmed());
         dataset.getPushesList().forEach(other -> Takeovers.requireAbortable(state, other));
-        if (dataset.getStreamed() && !begin.hasNow()) {
+        if (dataset.getStreamed() && !begin.hasNow() && !(restore.getCutsFirst() && begin.getTaken())) {
             throw Rejections.conflict(name + " took its first write as the restore began. Run the restore again");
         }
         List<Feed> feeds = begin.getRestoredFeedsList();
@@ -159,6 +162,13 @@ public final class RestoreRules {
                 .setPushId(begin.getPushId())
                 .setRewinds(!feeds.isEmpty())
                 .addAllFeeds(feeds);
+    }
+
+    private static void requireHolding(DatasetOrBuilder dataset, long id) {
+        if (dataset.getRestore().getId() != id || dataset.getRestore().getStage() != Stage.HOLDING) {
+            throw Rejections.conflict(
+                    "The restore of " + dataset.getSpec().getName() + " was undone, or another has taken its place");
+        }
     }
 
     private static boolean succeed(List<Feed> planned, List<Feed> present) {

@@ -1,5 +1,7 @@
 package dev.tarn.cli.restore;
 
+import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.protocol.rules.SentFeeds;
 import dev.tarn.client.Admin;
 import dev.tarn.input.BackupFile;
 import dev.tarn.proto.ClusterState;
@@ -54,6 +56,19 @@ public final class BackupFeeds {
                             + " --leave-feeds, and then replay the feeds yourself");
         }
         return rewind;
+    }
+
+    /** Whether a feed may have to send again, as far as the first partition says. In a backup of 0.5.0 or earlier its marks come first. */
+    static boolean mayResend(ClusterState state, BackupFile backup, Exported export) {
+        List<Feed> feeds = new ArrayList<>();
+        backup.readWhile(first -> {
+            feeds.addAll(first.getMarks().getFeedsList());
+            return false;
+        });
+        return feeds.stream().anyMatch(ResendRules::hasSent)
+                || !SentFeeds.of(state, export.getWrites().getDatasetId())
+                        .orElse(List.of())
+                        .isEmpty();
     }
 
     /** Throws if the restore would give up rows whose messages might then be refused for their event times. */

@@ -1,5 +1,6 @@
 package dev.tarn.cli.restore;
 
+import java.util.function.Consumer;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.erase.LedgerCopy;
@@ -96,11 +97,11 @@ public final class BackupRows {
     }
 
     /** Appends the backup's write ids to the stream, and returns what its push must say of it. */
-    static Exported carryIds(TarnClient client, Dataset dataset, BackupFile file, Exported export) {
+    static Exported carryIds(TarnClient client, Dataset dataset, BackupFile file, Exported export, Consumer<KeptKey> eachNote) {
         ErasedKeys erased = Inheritance.of(client, dataset, List.of(export), true, Confirmed.of(Check.MISSING_ERASURES))
                 .leftOut();
         BackupIds ids = new BackupIds(client, dataset, erased);
-        file.readNotes(item -> await(ids.add(item)));
+        file.readNotes(eachNote.andThen(item -> await(ids.add(item))));
         return await(ids.finish(export));
     }
 
@@ -120,7 +121,7 @@ public final class BackupRows {
                 .filter(_ -> dataset.getStreamed() || export.getKeepsIds())
                 .map(file -> {
                     requireFit(file, dataset);
-                    return carryIds(client, dataset, file, export);
+                    return carryIds(client, dataset, file, export, _ -> {});
                 })
                 .orElse(export);
     }

@@ -1,5 +1,12 @@
 package dev.tarn.cli.restore;
 
+import dev.tarn.client.Cut;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import com.google.common.collect.Streams;
+import dev.tarn.push.feed.FeedEpoch;
+import static java.util.Objects.requireNonNull;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,6 +38,7 @@ import java.util.function.Consumer;
 
 /** Reads one dataset's backup for a {@link RestoreJob}. Its steps block. */
 final class DatasetRestore {
+    private static final long RENEW_EVERY_S = 10;
     private static final long UNDO_WAIT_S = 30;
     private static final long UNDO_WAIT_AT_SIGNAL_S = 5;
 
@@ -39,11 +47,12 @@ final class DatasetRestore {
     private final InputFiles files;
     private final BackupFile backup;
     private final Exported export;
-    private final Optional<FeedRewind> feeds;
+    private final boolean leaveFeeds;
+    private final LateNotes lateNotes = new LateNotes();
 
     record Result(long version, long keys, boolean feedsRewound) {}
 
-    /** Changes nothing, and throws if the backup doesn't fit the dataset. */
+    /** Changes nothing, and throws if the backup's definition doesn't fit the dataset. */
     DatasetRestore(TarnClient client, Dataset dataset, InputFiles files, boolean leaveFeeds) {
         this.client = client;
         this.dataset = dataset;
@@ -51,11 +60,7 @@ final class DatasetRestore {
         backup = backupIn(files);
         export = files.exported().orElse(Exported.getDefaultInstance());
         BackupRows.requireFit(backup, dataset);
-        feeds = leaveFeeds ? Optional.empty() : BackupFeeds.rewind(backup, export, dataset);
-        if (feeds.isPresent()) {
-            BackupFeeds.requireEventTimes(client.admin().state(), export, dataset);
-        }
-        BackupRows.requireUnsuspected(backup, Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE));
+        this.leaveFeeds = leaveFeeds;
     }
 
     static BackupFile backupIn(InputFiles files) {
@@ -79,15 +84,21 @@ final class DatasetRestore {
             Consumer<String> notes)
             throws IOException {
         all.forEach(one -> RestoreRules.requireConfirmed(one.dataset, confirmed));
-        List<RestoreJob.Part> parts = all.stream().map(DatasetRestore::carryIds).toList();
+        // Replicas should know the backup's ids from the cut on. But the writes of a long search for them must not be lost.
+        boolean cutsFirst = !all.stream().allMatch(one -> one.backup.locatesNotes());
+        List<RestoreJob.Part> parts = cutsFirst ? all.stream().map(DatasetRestore::withoutNotes).toList() : withNotes(all, false);
         RestoreJob restore = new RestoreJob(client, parts);
         Thread onSignal = new Thread(() -> undo(restore, UNDO_WAIT_AT_SIGNAL_S));
         Runtime.getRuntime().addShutdownHook(onSignal);
         List<PushJob> jobs = List.of();
         try {
-            await(restore.hold(confirmed, separateKeys));
-            jobs = await(StreamMarks.all(parts.stream().map(restore::begin).toList()));
-            jobs.forEach(job -> notes.accept(announcement(job.dataset())));
+            if (cutsFirst) {
+                jobs = beginWithCut(client, restore, all, confirmed, separateKeys, notes);
+            } else {
+                await(restore.hold(confirmed, separateKeys));
+                jobs = begin(restore, parts);
+                jobs.forEach(job -> notes.accept(announcement(job.dataset())));
+            }
             long keys = 0;
             for (int i = 0; i < all.size(); i++) {
                 keys += all.get(i).upload(jobs.get(i), notes);
@@ -114,9 +125,68 @@ final class DatasetRestore {
         await(restore.abort().handle((_, _) -> true).completeOnTimeout(false, seconds, SECONDS));
     }
 
-    private RestoreJob.Part carryIds() {
-        return new RestoreJob.Part(
-                dataset, BackupRows.carryIds(client, dataset, backup, export), feeds, files.listedBytes());
+    private static List<PushJob> begin(RestoreJob restore, List<RestoreJob.Part> parts) {
+        return await(StreamMarks.all(parts.stream().map(restore::begin).toList()));
+    }
+
+    /** For backups that must be read whole to find their notes. */
+    private static List<PushJob> beginWithCut(
+            TarnClient client,
+            RestoreJob restore,
+            List<DatasetRestore> all,
+            boolean confirmed,
+            boolean separateKeys,
+            Consumer<String> notes) {
+        List<Long> fed = all.stream()
+                .filter(one -> BackupFeeds.mayResend(client.admin().state(), one.backup, one.export))
+                .map(one -> one.dataset.getId())
+                .toList();
+        Map<Long, Cut> cuts = await(restore.cutFirst(confirmed, separateKeys, !all.getFirst().leaveFeeds, fed));
+        List<Dataset> atCut = all.stream()
+                .map(one -> FeedEpoch.current(client.admin(), one.dataset))
+                .toList();
+        atCut.forEach(held -> notes.accept(announcement(held)));
+        List<RestoreJob.Part> parts;
+        try (ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor()) {
+            // A restore that has ended is noticed below.
+            var _ = renewals.scheduleWithFixedDelay(
+                    () -> await(restore.renew().handle((_, _) -> true)), RENEW_EVERY_S, RENEW_EVERY_S, SECONDS);
+            parts = withNotes(all, true);
+        }
+        await(restore.useNotes(parts));
+        List<PushJob> jobs = begin(restore, parts);
+        for (int i = 0; i < all.size(); i++) {
+            Dataset begun = jobs.get(i).dataset();
+            boolean closedLate = ResendRules.refusesWrites(begun) && !ResendRules.refusesWrites(atCut.get(i));
+            all.get(i).lateNotes.requireHarmless(client, begun, requireNonNull(cuts.get(begun.getId())), closedLate);
+        }
+        return jobs;
+    }
+
+    private RestoreJob.Part withoutNotes() {
+        return new RestoreJob.Part(dataset, export, Optional.empty(), files.listedBytes());
+    }
+
+    /** Throws if a backup's notes don't fit its dataset. Otherwise it appends their ids. */
+    private static List<RestoreJob.Part> withNotes(List<DatasetRestore> all, boolean isAfterCut) {
+        List<Optional<FeedRewind>> feeds =
+                all.stream().map(DatasetRestore::checkedFeeds).toList();
+        return Streams.zip(all.stream(), feeds.stream(), (one, rewind) -> one.carryIds(rewind, isAfterCut))
+                .toList();
+    }
+
+    private Optional<FeedRewind> checkedFeeds() {
+        Optional<FeedRewind> feeds = leaveFeeds ? Optional.empty() : BackupFeeds.rewind(backup, export, dataset);
+        if (feeds.isPresent()) {
+            BackupFeeds.requireEventTimes(client.admin().state(), export, dataset);
+        }
+        BackupRows.requireUnsuspected(backup, Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE));
+        return feeds;
+    }
+
+    private RestoreJob.Part carryIds(Optional<FeedRewind> feeds, boolean isAfterCut) {
+        Exported carried = BackupRows.carryIds(client, dataset, backup, export, isAfterCut ? lateNotes::add : _ -> {});
+        return new RestoreJob.Part(dataset, carried, feeds, files.listedBytes());
     }
 
     private static String announcement(Dataset begun) {

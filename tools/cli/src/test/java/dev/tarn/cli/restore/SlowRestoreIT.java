@@ -1,5 +1,6 @@
 package dev.tarn.cli.restore;
 
+import dev.tarn.proto.RunningRestore;
 import static dev.tarn.client.TarnClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -303,10 +304,48 @@ class SlowRestoreIT {
         create("slow-layout-anew");
 
         separateKeys = true;
-        restore(false, () -> add("a", "first"));
+        assertThatThrownBy(() -> restore(false, () -> add("a", "first"))).hasMessageContaining("would count twice");
+        assertThat(rows()).containsExactly("a=1");
+        restore(true, () -> {});
+        add("a", "first");
         feed(1);
 
         assertThat(rows()).containsExactly("a=1", "fed=1");
+    }
+
+    /** S1360. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCutComesBeforeSuchABackupIsRead(boolean anew) throws IOException {
+        backUp("slow-cut-first-" + anew, true);
+        rewriteBackup(_ -> true);
+        feed(2);
+        add("bad", "bad");
+        if (anew) {
+            create(name + "-copy");
+        }
+
+        separateKeys = true;
+        restore(!anew, () -> {
+            assertThat(await(client.admin().describe(name)).getRestore().getStage())
+                    .as("the stage before the notes are read")
+                    .isEqualTo(RunningRestore.Stage.HOLDING);
+            add("b", "later");
+        });
+
+        feed(2);
+        add("a", "first");
+        assertThat(rows()).containsExactly("a=1", "b=1", "fed=2");
+    }
+
+    @Test
+    void aPatchIsKeptWhileSuchABackupIsRead() throws IOException {
+        backUp("slow-cut-patched", false);
+        rewriteBackup(_ -> true);
+
+        restore(true, () -> patch("b"));
+
+        assertThat(rows()).containsExactly("a=1", "b=2");
     }
 
     /** With its notes first and in one block, as release 0.5.0 may have had them. The metadata stays. */
