@@ -114,9 +114,9 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
         return Optional.of(new BackupFile(name, List.of(path), saved.getDatasets(0)));
     }
 
-    /** A schema may have been added between two parts. The longest history reads them all. */
+    /** A schema may have been added or shown between two parts. The latest history reads them all. */
     static BackupFile join(List<BackupFile> parts) {
-        BackupFile latest = Collections.max(parts, Comparator.comparingInt(part -> part.definition.getSchemasCount()));
+        BackupFile latest = Collections.max(parts, Comparator.<BackupFile>comparingInt(part -> part.definition.getSchemasCount()).thenComparingInt(part -> -part.definition.getUnshownSchemasCount()));
         return new BackupFile(
                 latest.name, parts.stream().flatMap(part -> part.paths.stream()).toList(), latest.definition);
     }

@@ -1,5 +1,6 @@
 package dev.tarn.e2e.backup;
 
+import dev.tarn.input.InputFiles;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -680,6 +681,36 @@ class BackupIT {
             export.destroyForcibly().waitFor();
         }
         assertThat(Files.readAllLines(out.resolve("rows.jsonl"))).hasSize(1);
+    }
+
+    /** W1972. */
+    @Test
+    void aBackupShowsTheColumnsOfAPushThatIsActivatedMeanwhile() throws Exception {
+        cluster.tarn("dataset", "create", "widened", "--key", "id", "--partitions", "24");
+        cluster.tarn("push", "widened", file("1.jsonl", "{'id':'k','a':1}"));
+        cluster.tarn("push", "widened", file("2.jsonl", "{'id':'k','a':1,'b':1}"), "--hold");
+        String early = path("1-of-2.backup");
+        cluster.tarn("export", "widened", early, "--of-version=1", "--part=1/2");
+        Path whole = Files.createDirectory(dir.resolve("out")).resolve("all.backup");
+        Process export = pausedExport("widened", whole);
+        try {
+            cluster.tarn("activate", "widened");
+            cluster.tarn("write", "widened", file("later.jsonl", "{'id':'k','a':5,'b':5}"));
+            Signals.send("CONT", export);
+            assertThat(export.waitFor()).isZero();
+        } finally {
+            export.destroyForcibly().waitFor();
+        }
+        String late = path("2-of-2.backup");
+        cluster.tarn("export", "widened", late, "--of-version=1", "--part=2/2");
+
+        for (List<Path> backup : List.of(List.of(whole), List.of(Path.of(early), Path.of(late)))) {
+            try (InputFiles files = InputFiles.find(backup)) {
+                assertThat(files.backup().orElseThrow().definition().getUnshownSchemasList())
+                        .as("the schemas that %s hides", backup)
+                        .isEmpty();
+            }
+        }
     }
 
     /** Naming the version makes the first try the last. */

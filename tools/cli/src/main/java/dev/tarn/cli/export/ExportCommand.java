@@ -105,7 +105,7 @@ public final class ExportCommand extends Subcommand {
                 return;
             }
             for (int round = 1; !exportCurrent(client, round); round++) {
-                note("The version was retired during the export, or the dataset has grown. Starting over.");
+                note("The version was retired during the export, or the dataset has grown or shown new columns. Starting over.");
             }
         }
     }
@@ -190,6 +190,12 @@ public final class ExportCommand extends Subcommand {
                 }
                 return false;
             }
+            if (hasShownSchemaSince(client, dataset)) {
+                if (lastTry) {
+                    throw new TarnException(ErrorCode.CONFLICT, ServerScan.SCHEMA_CHANGED);
+                }
+                return false;
+            }
             if (!out.isJson()) {
                 noteLaterMessages(client, dataset, age.getWritesBuilder());
                 LongSummaryStatistics now = clocks(client);
@@ -211,6 +217,17 @@ public final class ExportCommand extends Subcommand {
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;
         }
+    }
+
+    /** Whether a held push's schema has come into use. Writers may have filled its columns, which the file calls unshown or leaves out. */
+    private boolean hasShownSchemaSince(TarnClient client, Dataset atStart) {
+        if (atStart.getUnshownSchemasCount() == 0) {
+            return false;
+        }
+        var _ = StateAge.ask(client.admin(), cluster());
+        return States.dataset(client.admin().state(), atStart.getId())
+                .filter(now -> !now.getUnshownSchemasList().containsAll(atStart.getUnshownSchemasList()))
+                .isPresent();
     }
 
     /** Those that feeds have saved during the scan. The file's header has room only for the partitions that it began with. */

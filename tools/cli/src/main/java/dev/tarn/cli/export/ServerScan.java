@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Exports the current version from the servers. As in a batch-get, partitions may stand at different positions. */
 public final class ServerScan {
     static final long UNKNOWN_END = -1;
+    static final String SCHEMA_CHANGED = "The dataset's schema changed during the export; try again";
 
     private static final Logger LOG = LoggerFactory.getLogger(ServerScan.class);
     private static final int PARTITIONS_AT_ONCE = 4;
@@ -291,7 +292,7 @@ public final class ServerScan {
             return DatasetCodec.of(dataset);
         }
         if (!out.isJson()) {
-            throw new TarnException(ErrorCode.CONFLICT, "The dataset's schema changed during the export; try again");
+            throw new TarnException(ErrorCode.CONFLICT, SCHEMA_CHANGED);
         }
         String name = dataset.getSpec().getName();
         return DatasetCodec.of(await(client.admin()
