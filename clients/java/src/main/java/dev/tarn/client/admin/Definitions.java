@@ -119,8 +119,12 @@ public record Definitions(
             String schema = saved.getSchemas(i);
             boolean shown = !saved.getUnshownSchemasList().contains(i + 1);
             defined = defined.thenCompose(dataset -> {
-                if (dataset.getSchemasList().contains(schema)) {
-                    return completedFuture(dataset);
+                int id = dataset.getSchemasList().indexOf(schema) + 1;
+                if (id > 0) {
+                    // An earlier backup was made while the schema's push was held.
+                    return shown && dataset.getUnshownSchemasList().contains(id)
+                            ? addSchema(dataset, schema)
+                            : completedFuture(dataset);
                 }
                 if (States.neverLoaded(dataset)) {
                     Command.Builder add =

@@ -41,6 +41,27 @@ class DefinitionsIT {
         assertThat(cluster.tarn("dataset", "quota", "rationed")).isEqualTo(lifted);
     }
 
+    /** H1940. */
+    @Test
+    void itShowsASchemaThatAnEarlierBackupHadOnlyFromAHeldPush() throws IOException {
+        String monday = dir.resolve("monday.backup").toString();
+        String tuesday = dir.resolve("tuesday.backup").toString();
+        fill("beside-held", "{'id':1,'n':1}");
+        Path wider = Files.writeString(dir.resolve("wider.jsonl"), "{\"id\":1,\"n\":2,\"score\":7}");
+        cluster.tarn("push", "beside-held", wider.toString(), "--hold");
+        cluster.tarn("export", "beside-held", monday);
+        cluster.tarn("activate", "beside-held");
+        cluster.tarn("export", "beside-held", tuesday);
+        cluster.tarn("dataset", "delete", "beside-held", "--confirm");
+        cluster.tarn("restore", monday);
+
+        assertThat(cluster.run("restore", tuesday, "--confirm").stderr()).contains("`tarn dataset restore`");
+        cluster.tarn("dataset", "restore", tuesday);
+        cluster.tarn("restore", tuesday, "--confirm");
+
+        assertThat(Exports.rows(cluster, "beside-held")).containsExactly("{'id':1,'n':2,'score':7}");
+    }
+
     private void assertRefused(String saved, String words) {
         CommandResult result = cluster.run("dataset", "restore", saved);
         assertThat(result.exitCode()).as("%s", result).isOne();
