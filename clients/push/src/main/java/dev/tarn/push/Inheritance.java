@@ -337,11 +337,11 @@ public final class Inheritance {
                         e.code(),
                         name()
                                 + " must take over the erasures of the exported dataset. That needs the admin right, and the read right on"
-                                + " that dataset, or on all if it is deleted. " + e.getMessage(),
+                                + " that dataset. " + e.getMessage(),
                         e);
     }
 
-    /** A deleted dataset is unknown to a user without a right on all datasets. */
+    /** A deleted dataset without a ledger is unknown to a user without a right on all datasets. */
     private static boolean isDenial(TarnException e) {
         return e.code() == ErrorCode.FORBIDDEN || e.code() == ErrorCode.NOT_FOUND;
     }

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.proto.StreamRecord;
 import com.google.common.collect.Maps;
 import dev.tarn.security.Caller;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class LogAuthorizer implements Authorizer {
     /** Kafka asks for the right to append on the thread that then appends, but doesn't hand the caller on. */
     private static final ThreadLocal<String> APPENDING_USER = ThreadLocal.withInitial(() -> "");
 
+    private static final ThreadLocal<Optional<Caller>> APPENDING_CALLER = ThreadLocal.withInitial(Optional::empty);
+
     private final LogRights rights = Objects.requireNonNull(installed);
 
     static void install(LogRights rights) {
@@ -43,11 +46,20 @@ public final class LogAuthorizer implements Authorizer {
         return APPENDING_USER.get();
     }
 
+    /** Whether this thread appends a restore's marks or ids for a user. Those are no writes, and a restore may be the cure for a refusal of writes. */
+    static boolean appendsAdminsNotes(TopicPartition partition, MemoryRecords records) {
+        return Optional.ofNullable(installed)
+                .filter(_ -> !appendingUser().isEmpty())
+                .flatMap(rights -> APPENDING_CALLER.get().filter(user -> rights.isAdmin(user, partition)))
+                .filter(_ -> LostOffsets.areAll(records, StreamRecord::hasHeartbeat))
+                .isPresent();
+    }
+
     /** Why the caller that this thread serves may not append these records, if there is a reason. */
     static Optional<String> objection(TopicPartition partition, MemoryRecords records) {
         return Optional.ofNullable(installed)
                 .filter(_ -> !appendingUser().isEmpty())
-                .flatMap(rights -> rights.objection(partition, records));
+                .flatMap(rights -> rights.objection(partition, records, () -> appendsAdminsNotes(partition, records)));
     }
 
     @Override
@@ -55,6 +67,7 @@ public final class LogAuthorizer implements Authorizer {
         Caller caller = rights.caller(request).orElse(null);
         String user = caller == null ? request.principal().getName() : caller.isNode() ? "" : caller.name();
         APPENDING_USER.set(request.requestType() == ApiKeys.PRODUCE.id ? user : "");
+        APPENDING_CALLER.set(Optional.ofNullable(caller));
         return actions.stream()
                 .map(action -> rights.allow(caller, request, action)
                         ? AuthorizationResult.ALLOWED

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.protocol.control.OtherLedgers;
+import java.util.function.BooleanSupplier;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -52,8 +54,16 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
     }
 
     /** For a user who has the right to append there. */
-    Optional<String> objection(TopicPartition partition, MemoryRecords records) {
-        return layout.parse(partition.topic()).flatMap(topic -> UserAppends.objection(state.get(), topic, records));
+    Optional<String> objection(TopicPartition partition, MemoryRecords records, BooleanSupplier areAdminsNotes) {
+        return layout.parse(partition.topic())
+                .flatMap(topic -> UserAppends.objection(state.get(), topic, records, areAdminsNotes));
+    }
+
+    boolean isAdmin(Caller caller, TopicPartition partition) {
+        return layout.parse(partition.topic())
+                .flatMap(topic -> States.dataset(state.get(), topic.datasetId()))
+                .filter(dataset -> caller.may(Right.ADMIN, dataset.getSpec().getName()))
+                .isPresent();
     }
 
     private boolean allow(Caller caller, Right right, String topicName) {
@@ -79,6 +89,9 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
             throw new NotLeaderOrFollowerException(
                     "This log node has not yet heard of the dataset of " + layout.name(topic));
         }
-        return dataset.isPresent() && caller.may(right, dataset.get().getSpec().getName());
+        return (dataset.isPresent() || topic.kind() == Topic.Kind.LEDGER)
+                && OtherLedgers.nameOf(known, topic.datasetId())
+                        .filter(name -> caller.may(right, name))
+                        .isPresent();
     }
 }

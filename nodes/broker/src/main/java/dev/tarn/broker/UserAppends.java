@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.StreamMarks;
@@ -22,8 +23,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class UserAppends {
     private UserAppends() {}
 
-    /** Why the records may not be appended, if there is a reason. */
-    static Optional<String> objection(ClusterState state, Topic topic, MemoryRecords records) {
+    /**
+     * Why the records may not be appended, if there is a reason.
+     *
+     * @param areAdminsNotes see {@link LogAuthorizer#appendsAdminsNotes}
+     */
+    static Optional<String> objection(ClusterState state, Topic topic, MemoryRecords records, BooleanSupplier areAdminsNotes) {
         Optional<Dataset> dataset = States.dataset(state, topic.datasetId());
         try {
             for (RecordBatch batch : records.batches()) {
@@ -45,6 +50,7 @@ final class UserAppends {
                 return Optional.of("Only a log node may record a step of the log's time");
             }
             return dataset.flatMap(known -> refusal(state, known, records))
+.filter(_ -> !areAdminsNotes.getAsBoolean())
                     .or(() ->
                             dataset.map(known -> known.getSpec().getTtlMs() > 0).orElse(true) && expires(records)
                                     ? Optional.of("Only a server may say up to what time values expire")

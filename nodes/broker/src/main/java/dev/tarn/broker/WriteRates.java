@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -48,15 +49,16 @@ final class WriteRates {
      * Why the records may not be appended, if there is a reason. If not, they count as written.
      *
      * @param user empty for a node, and on a cluster without users
+     * @param areAdminsNotes see {@link LogAuthorizer#appendsAdminsNotes}
      */
-    Optional<String> objection(TopicPartition partition, MemoryRecords records, String user) {
+    Optional<String> objection(TopicPartition partition, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
         return layout.parse(partition.topic())
                 .filter(topic -> topic.kind() == Topic.Kind.STREAM)
                 .flatMap(topic -> States.dataset(state.get(), topic.datasetId()))
-                .flatMap(dataset -> objection(dataset, records, user));
+                .flatMap(dataset -> objection(dataset, records, user, areAdminsNotes));
     }
 
-    private Optional<String> objection(Dataset dataset, MemoryRecords records, String user) {
+    private Optional<String> objection(Dataset dataset, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
         long quota = WriteDebts.quota(dataset);
         int bytes = records.sizeInBytes();
         // Without heartbeats no replica stays fresh, and no push gets its cut.
@@ -64,6 +66,7 @@ final class WriteRates {
                 || ((user.isEmpty() || bytes <= USERS_HEARTBEAT_BYTES)
                         && LostOffsets.areAll(records, StreamRecord::hasHeartbeat))
                 || (user.isEmpty() && Iterables.any(records.records(), UserAppends::erases))
+                || areAdminsNotes.getAsBoolean()
                 || take(dataset, bytes);
         String name = dataset.getSpec().getName();
         Tags tags = Tags.of("dataset", name, "user", user);

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.log.MarkRecords;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -92,6 +94,17 @@ class UserAppendsTest {
         assertThat(objection(STREAM, mark, WRITE.toByteArray())).hasValue("Dataset d takes no writes: it is full");
     }
 
+    /** H1938. */
+    @Test
+    void aDatasetThatRefusesWritesTakesAnAdminsRestore() {
+        dataset.setLogFault(LogFault.newBuilder().setKind(LogFault.Kind.UNSAFE).setMessage("it is full"));
+        MemoryRecords marks = MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(MarkRecords.restoring(dataset.build(), List.of(), List.of())));
+
+        assertThat(UserAppends.objection(state(), STREAM, marks, () -> false)).isPresent();
+        assertThat(UserAppends.objection(state(), STREAM, marks, () -> true)).isEmpty();
+    }
+
     @Test
     void onlyAPushThatIsBeingWrittenTakesBlocks() {
         dataset.addPushes(Push.newBuilder().setId(1).setStage(Push.Stage.WRITING))
@@ -108,12 +121,12 @@ class UserAppendsTest {
     @Test
     void compressionHidesNothing() {
         MemoryRecords packed = MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(mark));
-        assertThat(UserAppends.objection(state(), STREAM, packed)).isPresent();
+        assertThat(UserAppends.objection(state(), STREAM, packed, () -> false)).isPresent();
     }
 
     private Optional<String> objection(Topic topic, byte[]... values) {
         SimpleRecord[] records = Arrays.stream(values).map(SimpleRecord::new).toArray(SimpleRecord[]::new);
-        return UserAppends.objection(state(), topic, MemoryRecords.withRecords(Compression.NONE, records));
+        return UserAppends.objection(state(), topic, MemoryRecords.withRecords(Compression.NONE, records), () -> false);
     }
 
     private ClusterState state() {

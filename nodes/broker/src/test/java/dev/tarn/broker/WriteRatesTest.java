@@ -49,7 +49,7 @@ class WriteRatesTest {
                         .setSpec(DatasetSpec.newBuilder().setName(name))
                         .build());
         MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[10]));
-        assertThat(rates.objection(new TopicPartition(layout.name(Topic.stream(id)), 0), records, "user"))
+        assertThat(rates.objection(new TopicPartition(layout.name(Topic.stream(id)), 0), records, "user", () -> false))
                 .isEmpty();
     }
 }

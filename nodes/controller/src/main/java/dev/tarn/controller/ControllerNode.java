@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.controller.plan.Spread;
 import dev.tarn.log.KafkaLog;
@@ -87,8 +88,7 @@ public final class ControllerNode implements RunningNode {
     }
 
     private @Nullable String datasetName(long id) {
-        return States.dataset(controller.state(), id)
-                .map(dataset -> dataset.getSpec().getName())
+        return OtherLedgers.nameOf(controller.state(), id)
                 .orElse(null);
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterState;
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.ClusterStateOrBuilder;
@@ -23,6 +25,14 @@ public final class OtherLedgers {
                 .filter(Dataset::hasLedger)
                 .forEach(dataset -> all.put(dataset.getId(), dataset.getSpec()));
         return all;
+    }
+
+    /** The name by which rights on a ledger are checked, which a deleted dataset keeps. */
+    public static Optional<String> nameOf(ClusterState state, long datasetId) {
+        return States.dataset(state, datasetId)
+                .map(Dataset::getSpec)
+                .or(() -> Optional.ofNullable(state.getLeftLedgersMap().get(datasetId)))
+                .map(DatasetSpec::getName);
     }
 
     public static Set<Long> named(ClusterStateOrBuilder state, String name) {

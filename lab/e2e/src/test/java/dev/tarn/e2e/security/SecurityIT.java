@@ -1,5 +1,6 @@
 package dev.tarn.e2e.security;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -240,6 +241,33 @@ class SecurityIT {
                     .isNotEmpty()
                     .isEqualTo(feeds);
         }
+    }
+
+    /** H1937 and H1939. */
+    @Test
+    void aDatasetsOwnAdminRestoresItUnderAQuotaAndAfterItsDeletion(@TempDir Path dir) throws IOException {
+        String name = "ads.restored";
+        String backup = dir.resolve("all.backup").toString();
+        Path rows = Files.write(
+                dir.resolve("rows.jsonl"),
+                IntStream.range(0, 12_000)
+                        .mapToObj(i -> "{\"id\":%d,\"n\":1,\"event\":\"%0200d\"}".formatted(i % 2, i))
+                        .toList());
+        String schema = """
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "long", "default": 0}]}""";
+        cluster.tarn("--user=owner", "dataset", "create", name, "--key=id", "--partitions=1", "--schema", schema);
+        cluster.tarn("--user=owner", "write", name, rows.toString(), "--add=n", "--id=event", "--feed=f", "--run=1");
+        cluster.tarn("--user=owner", "export", name, backup);
+        cluster.tarn("--user=owner", "dataset", "quota", name, "--write-bytes-per-second=1000");
+
+        cluster.tarn("--user=owner", "restore", backup, "--confirm");
+
+        cluster.tarn("--user=owner", "erase", name, "1", "--only");
+        cluster.tarn("--user=owner", "dataset", "delete", name, "--confirm");
+        assertThat(cluster.tarn("--user=owner", "restore", backup).get("version").asLong()).isOne();
+        Path served = dir.resolve("served.jsonl");
+        cluster.tarn("--user=owner", "export", name, served.toString());
+        assertThat(Files.readAllLines(served)).singleElement().asString().startsWith("{\"id\":0,\"n\":6000}");
     }
 
     @Test
