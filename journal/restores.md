@@ -59,9 +59,24 @@ No option was measured, and only the last was built. The others were followed th
 
 The cut can come early only if the marks and ids can be read without the rows. A first guess was that the marks were at the file's head already. They were at the head of each partition, so finding them read the whole file.
 Putting them first would have meant copying all rows once more, since they are known only at the end of the scan. So they follow the rows, and the header says where. That also finds a file that is cut short before any feed waits.
-The items are the same, so release 0.5.0 reads such a file. An older backup is read whole for its marks and for its ids, and its cut comes later.
+The items are the same, so release 0.5.0 reads such a file. An older backup is read whole for its marks and for its ids, [after its cut](#the-cut-of-an-older-backup).
 
 The time before the cut can't be removed, since even the JVM's start is such a window. The command therefore announces its cut, and stops if a push or patch has been served since it began. Streamed writes of that time are replaced, since a busy dataset always has some.
+
+### The cut of an older backup
+
+Release 0.6.0 read such a backup before its cut, and so replaced the writes of that time ([S1360](bugs/S1360-restore-discards-writes-after-its-start.md)). None of these options was timed.
+
+| Option | Verdict |
+|---|---|
+| Refuse all writes while the backup is read | Exact, but a large backup would stop the writers for hours |
+| Begin the push first, and give it the feeds and origins later | Replicas lay the stream over a push by its origins, so those can't change under them |
+| Take an early cut without holding the feeds | Their messages would count on top of the backup, and then be sent again. That was the first fix, which failed |
+| **Hold the feeds, take the cut, and begin the push at that cut once the notes are read** | Chosen |
+
+The command renews its hold every 10 s, by the same command that began it, and no checkpoint begins meanwhile. The first partition's marks say whether the dataset must close.
+Until the backup's ids are in the stream, replicas take a retry of one of its writes for new. `LateNotes` looks for such a write, and the restore is then undone, which loses nothing. It keeps 8 bytes for each id of the backup.
+A newer backup's notes still come before the cut, since they take only a moment and no retry can then stop the restore.
 
 ### What it costs
 
