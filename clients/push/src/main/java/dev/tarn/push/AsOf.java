@@ -1,6 +1,5 @@
 package dev.tarn.push;
 
-import java.util.Optional;
 import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
@@ -23,6 +22,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
@@ -110,7 +110,8 @@ public final class AsOf {
 
     /** For a restore's push, which discards all streamed writes that the backup isn't known to have. See {@link RestoreJob}. */
     static AsOf restoring(Exported backup, Optional<Cut> taken, BeginPush ofRestore) {
-        return new AsOf((client, dataset) -> discardingAllBut(backup, taken.map(AsOf::cut).orElse(NOW))
+        return new AsOf((client, dataset) -> discardingAllBut(
+                        backup, taken.map(AsOf::cut).orElse(NOW))
                 .request(client, dataset)
                 .thenApply(begin -> begin.toBuilder()
                         .clearRowCuts()

@@ -1,17 +1,13 @@
 package dev.tarn.push;
 
-import dev.tarn.client.Cut;
-import dev.tarn.log.MarkRecords;
-import dev.tarn.protocol.rules.FeedRules;
-import dev.tarn.protocol.rules.Patches;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import dev.tarn.client.Admin;
+import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -26,13 +22,17 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.Patches;
 import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.protocol.rules.RestoreRules;
 import dev.tarn.push.feed.FeedRewind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -174,8 +174,8 @@ public final class RestoreJob {
         Optional<Cut> taken = Optional.ofNullable(cuts.get(part.dataset.getId()));
         return completedFuture(part)
                 .thenCompose(this::uploadMarks)
-                .thenCompose(
-                        fields -> PushJob.begin(client, part.name(), AsOf.restoring(part.backup, taken, fields), part.bytes))
+                .thenCompose(fields ->
+                        PushJob.begin(client, part.name(), AsOf.restoring(part.backup, taken, fields), part.bytes))
                 .thenApply(push -> {
                     pushes.add(push);
                     requireNoPushSince(part.dataset, push.dataset());

@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
-import dev.tarn.proto.StreamRecord;
 import com.google.common.collect.Maps;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.Map;

@@ -1,17 +1,17 @@
 package dev.tarn.broker;
 
-import dev.tarn.protocol.control.OtherLedgers;
-import java.util.function.BooleanSupplier;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Keyring;
 import dev.tarn.security.Right;
 import dev.tarn.security.Rights;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;

@@ -138,7 +138,11 @@ final class Refusals implements BrokerRules {
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
                 .or(() -> node.timedAppends().objection(records))
                 .or(() -> node.rates()
-                        .objection(partition, records, LogAuthorizer.appendingUser(), () -> LogAuthorizer.appendsAdminsNotes(partition, records))
+                        .objection(
+                                partition,
+                                records,
+                                LogAuthorizer.appendingUser(),
+                                () -> LogAuthorizer.appendsAdminsNotes(partition, records))
                         .map(PolicyViolationException::new))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
     }

@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.StreamMarks;
@@ -14,6 +13,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -28,7 +28,8 @@ final class UserAppends {
      *
      * @param areAdminsNotes see {@link LogAuthorizer#appendsAdminsNotes}
      */
-    static Optional<String> objection(ClusterState state, Topic topic, MemoryRecords records, BooleanSupplier areAdminsNotes) {
+    static Optional<String> objection(
+            ClusterState state, Topic topic, MemoryRecords records, BooleanSupplier areAdminsNotes) {
         Optional<Dataset> dataset = States.dataset(state, topic.datasetId());
         try {
             for (RecordBatch batch : records.batches()) {
@@ -50,7 +51,7 @@ final class UserAppends {
                 return Optional.of("Only a log node may record a step of the log's time");
             }
             return dataset.flatMap(known -> refusal(state, known, records))
-.filter(_ -> !areAdminsNotes.getAsBoolean())
+                    .filter(_ -> !areAdminsNotes.getAsBoolean())
                     .or(() ->
                             dataset.map(known -> known.getSpec().getTtlMs() > 0).orElse(true) && expires(records)
                                     ? Optional.of("Only a server may say up to what time values expire")

@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import dev.tarn.protocol.control.States;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,14 +51,16 @@ final class WriteRates {
      * @param user empty for a node, and on a cluster without users
      * @param areAdminsNotes see {@link LogAuthorizer#appendsAdminsNotes}
      */
-    Optional<String> objection(TopicPartition partition, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
+    Optional<String> objection(
+            TopicPartition partition, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
         return layout.parse(partition.topic())
                 .filter(topic -> topic.kind() == Topic.Kind.STREAM)
                 .flatMap(topic -> States.dataset(state.get(), topic.datasetId()))
                 .flatMap(dataset -> objection(dataset, records, user, areAdminsNotes));
     }
 
-    private Optional<String> objection(Dataset dataset, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
+    private Optional<String> objection(
+            Dataset dataset, MemoryRecords records, String user, BooleanSupplier areAdminsNotes) {
         long quota = WriteDebts.quota(dataset);
         int bytes = records.sizeInBytes();
         // Without heartbeats no replica stays fresh, and no push gets its cut.

@@ -1,10 +1,9 @@
 package dev.tarn.broker;
 
-import dev.tarn.log.MarkRecords;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -17,6 +16,7 @@ import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.StreamRecord;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;

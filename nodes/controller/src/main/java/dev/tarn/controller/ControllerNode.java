@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.controller.plan.Spread;
 import dev.tarn.log.KafkaLog;
@@ -13,7 +12,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -88,8 +87,7 @@ public final class ControllerNode implements RunningNode {
     }
 
     private @Nullable String datasetName(long id) {
-        return OtherLedgers.nameOf(controller.state(), id)
-                .orElse(null);
+        return OtherLedgers.nameOf(controller.state(), id).orElse(null);
     }
 
     @Override

@@ -47,7 +47,7 @@ final class RestoreKeeper {
                     dataset.getId(),
                     dataset.getRestore().getId(),
                     dataset.getRestore().getStage(),
- dataset.getRestore().getSpareEpoch());
+                    dataset.getRestore().getSpareEpoch());
             if (RestoreRules.awaitsCommand(state, dataset)) {
                 awaited.put(step, awaitedSinceMs.getOrDefault(step, nowMs));
             }

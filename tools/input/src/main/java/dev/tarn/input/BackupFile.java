@@ -116,7 +116,10 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
 
     /** A schema may have been added or shown between two parts. The latest history reads them all. */
     static BackupFile join(List<BackupFile> parts) {
-        BackupFile latest = Collections.max(parts, Comparator.<BackupFile>comparingInt(part -> part.definition.getSchemasCount()).thenComparingInt(part -> -part.definition.getUnshownSchemasCount()));
+        BackupFile latest = Collections.max(
+                parts,
+                Comparator.<BackupFile>comparingInt(part -> part.definition.getSchemasCount())
+                        .thenComparingInt(part -> -part.definition.getUnshownSchemasCount()));
         return new BackupFile(
                 latest.name, parts.stream().flatMap(part -> part.paths.stream()).toList(), latest.definition);
     }

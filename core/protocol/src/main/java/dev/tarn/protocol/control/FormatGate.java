@@ -1,10 +1,10 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.protocol.rules.ControlFold;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.rules.ControlFold;
 import java.util.Optional;
 
 /**

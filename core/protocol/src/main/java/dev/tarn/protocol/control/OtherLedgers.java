@@ -1,9 +1,8 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.ClusterState;
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -11,6 +10,7 @@ import dev.tarn.proto.Exported;
 import dev.tarn.protocol.rules.Rejections;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 

@@ -1,6 +1,5 @@
 package dev.tarn.e2e.backup;
 
-import dev.tarn.input.InputFiles;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import dev.tarn.e2e.support.GatewayFixture;
 import dev.tarn.e2e.support.Signals;
 import dev.tarn.e2e.support.WrongClock;
 import dev.tarn.input.BackupFile;
+import dev.tarn.input.InputFiles;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;

@@ -1,6 +1,5 @@
 package dev.tarn.e2e.security;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +57,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -264,7 +264,10 @@ class SecurityIT {
 
         cluster.tarn("--user=owner", "erase", name, "1", "--only");
         cluster.tarn("--user=owner", "dataset", "delete", name, "--confirm");
-        assertThat(cluster.tarn("--user=owner", "restore", backup).get("version").asLong()).isOne();
+        assertThat(cluster.tarn("--user=owner", "restore", backup)
+                        .get("version")
+                        .asLong())
+                .isOne();
         Path served = dir.resolve("served.jsonl");
         cluster.tarn("--user=owner", "export", name, served.toString());
         assertThat(Files.readAllLines(served)).singleElement().asString().startsWith("{\"id\":0,\"n\":6000}");

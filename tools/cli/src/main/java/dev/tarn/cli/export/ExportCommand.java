@@ -105,7 +105,8 @@ public final class ExportCommand extends Subcommand {
                 return;
             }
             for (int round = 1; !exportCurrent(client, round); round++) {
-                note("The version was retired during the export, or the dataset has grown or shown new columns. Starting over.");
+                note(
+                        "The version was retired during the export, or the dataset has grown or shown new columns. Starting over.");
             }
         }
     }

@@ -1,7 +1,5 @@
 package dev.tarn.cli.restore;
 
-import dev.tarn.protocol.rules.ResendRules;
-import dev.tarn.protocol.rules.SentFeeds;
 import dev.tarn.client.Admin;
 import dev.tarn.input.BackupFile;
 import dev.tarn.proto.ClusterState;
@@ -16,6 +14,8 @@ import dev.tarn.protocol.control.FileRuns;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
 import dev.tarn.protocol.rules.FeedRules;
+import dev.tarn.protocol.rules.ResendRules;
+import dev.tarn.protocol.rules.SentFeeds;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.push.feed.FileRun;

@@ -1,6 +1,5 @@
 package dev.tarn.cli.restore;
 
-import java.util.function.Consumer;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.erase.LedgerCopy;
@@ -45,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,8 @@ public final class BackupRows {
     }
 
     /** Appends the backup's write ids to the stream, and returns what its push must say of it. */
-    static Exported carryIds(TarnClient client, Dataset dataset, BackupFile file, Exported export, Consumer<KeptKey> eachNote) {
+    static Exported carryIds(
+            TarnClient client, Dataset dataset, BackupFile file, Exported export, Consumer<KeptKey> eachNote) {
         ErasedKeys erased = Inheritance.of(client, dataset, List.of(export), true, Confirmed.of(Check.MISSING_ERASURES))
                 .leftOut();
         BackupIds ids = new BackupIds(client, dataset, erased);

@@ -1,16 +1,12 @@
 package dev.tarn.cli.restore;
 
-import dev.tarn.client.Cut;
-import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import com.google.common.collect.Streams;
-import dev.tarn.push.feed.FeedEpoch;
-import static java.util.Objects.requireNonNull;
 import static dev.tarn.client.TarnClient.await;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Streams;
 import dev.tarn.cli.push.FilePush;
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
@@ -30,10 +26,14 @@ import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.RestoreJob;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
 /** Reads one dataset's backup for a {@link RestoreJob}. Its steps block. */
@@ -84,9 +84,11 @@ final class DatasetRestore {
             Consumer<String> notes)
             throws IOException {
         all.forEach(one -> RestoreRules.requireConfirmed(one.dataset, confirmed));
-        // Replicas should know the backup's ids from the cut on. But the writes of a long search for them must not be lost.
+        // Replicas should know the backup's ids from the cut on. But the writes of a long search for them must not be
+        // lost.
         boolean cutsFirst = !all.stream().allMatch(one -> one.backup.locatesNotes());
-        List<RestoreJob.Part> parts = cutsFirst ? all.stream().map(DatasetRestore::withoutNotes).toList() : withNotes(all, false);
+        List<RestoreJob.Part> parts =
+                cutsFirst ? all.stream().map(DatasetRestore::withoutNotes).toList() : withNotes(all, false);
         RestoreJob restore = new RestoreJob(client, parts);
         Thread onSignal = new Thread(() -> undo(restore, UNDO_WAIT_AT_SIGNAL_S));
         Runtime.getRuntime().addShutdownHook(onSignal);

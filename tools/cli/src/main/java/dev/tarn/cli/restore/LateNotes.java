@@ -45,16 +45,18 @@ final class LateNotes {
         }
         String name = dataset.getSpec().getName();
         List<Long> ends = await(Cut.take(client, name, Duration.ZERO)).offsets();
-        StreamScan.forEachPartition(dataset, partition -> StreamScan.read(
-                client, dataset, partition, cut.offsets().get(partition), ends.get(partition), (record, _) -> {
-                    if (closedLate && ResendRules.isPlainWrite(record)) {
-                        throw stop(name, "the backup's feeds would send older messages on top of it");
-                    }
-                    if (isAmong(saved, record)) {
-                        throw stop(name, "the backup has a write with its id, so it would count twice");
-                    }
-                    return true;
-                }));
+        StreamScan.forEachPartition(
+                dataset,
+                partition -> StreamScan.read(
+                        client, dataset, partition, cut.offsets().get(partition), ends.get(partition), (record, _) -> {
+                            if (closedLate && ResendRules.isPlainWrite(record)) {
+                                throw stop(name, "the backup's feeds would send older messages on top of it");
+                            }
+                            if (isAmong(saved, record)) {
+                                throw stop(name, "the backup has a write with its id, so it would count twice");
+                            }
+                            return true;
+                        }));
     }
 
     private static boolean isAmong(long[] saved, StreamRecord record) {

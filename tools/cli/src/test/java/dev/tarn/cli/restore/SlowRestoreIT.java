@@ -1,6 +1,5 @@
 package dev.tarn.cli.restore;
 
-import dev.tarn.proto.RunningRestore;
 import static dev.tarn.client.TarnClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import dev.tarn.input.InputFiles;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.RunningRestore;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
