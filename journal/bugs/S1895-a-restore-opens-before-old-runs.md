@@ -6,7 +6,7 @@
 
 **Cause.** A feed of 0.5.0 has inputs and no run. It was awaited with neither a run nor `until_told`, and `hasFinished` compared with run 0. An accepted loss shared the code.
 
-**Fix.** A feed catches up by itself only if its awaited run is known. That also covers a wait that 0.6.0 has stored. The order of such runs is checked by the numbers behind the stored hashes, and after a loss the last input comes first.
+**Fix.** A feed catches up by itself only if its awaited run is known. That also covers a wait that 0.6.0 has stored. The order of such runs is checked by the stored hashes of their names, and after a loss the last input comes first.
 
 **Tests.** `ResendRulesTest.noRunEndsTheWaitForInputsWithoutNumbers`, for a restore and a loss, and `FileRunTest.inputsOfAnEarlierReleaseAreSentAgainInTheirOrderToo`.
 

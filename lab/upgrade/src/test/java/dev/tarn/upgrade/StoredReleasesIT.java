@@ -191,6 +191,8 @@ class StoredReleasesIT {
         cluster.tarn("restore", "counted", "counted.backup", "--confirm");
         datasets.assertRows("counted", "{'n':1011}", "{'n':11}");
         cluster.tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
+        // No run ends the wait for a feed of release 0.5.0.
+        cluster.tarn("feeds", "counted", "--caught-up", "hours");
         datasets.write("counted", Datasets.THOUSAND);
         datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
 

@@ -13,6 +13,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.protocol.rules.ResendRules;
 import dev.tarn.push.migrate.OldInputs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -115,17 +116,24 @@ public record FileRun(String digits, long checksum) {
         if (feed.hasRun() && !FileRuns.isUnnumbered(feed) && feed.getTrust() != Feed.Trust.LOST) {
             return positions.of(feed, order::isNext);
         }
-        OptionalLong last =
-                feed.hasRun() ? OptionalLong.of(feed.getRun().getNumber()) : OldInputs.lastNumber(feed, this);
+        OptionalLong last = lastRun(feed);
         if (last.isEmpty()) {
             return List.of(RunOrder.UNKNOWN);
         }
         return List.of(isWhole ? FileRuns.end(last.getAsLong()) : List.of(last.getAsLong()));
     }
 
+    private OptionalLong lastRun(Feed feed) {
+        return feed.hasRun() ? OptionalLong.of(feed.getRun().getNumber()) : OldInputs.lastNumber(feed, this);
+    }
+
     private RunOrder order(Dataset dataset, Feed feed) {
-        return new RunOrder(
-                feed, ResendRules.history(dataset, FeedRules.indexOf(dataset, feed.getName()), feed), number());
+        int index = FeedRules.indexOf(dataset, feed.getName());
+        List<Feed.Run> records =
+                new ArrayList<>(ResendRules.history(dataset, index, feed).records());
+        OldInputs.asNext(ResendRules.oldInputs(dataset, index), feed, lastRun(feed), this)
+                .ifPresent(records::add);
+        return new RunOrder(feed, new RunHistory(records), number());
     }
 
     /** Whether this run is new, and the feed is awaited only because nothing has yet shown that a loss spared all its runs. */

@@ -8,10 +8,13 @@ import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.control.FileRuns;
+import dev.tarn.protocol.control.RunHistory;
 import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.push.feed.FileRun;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -23,6 +26,9 @@ import java.util.stream.LongStream;
 public final class OldInputs {
     /** How far from a run's number to look for the numbers behind the hashes. Hours such as 2030123123 are 877,000 apart at a new year. */
     private static final long NEAR = 1_000_000;
+
+    /** A shorter list began with its feed's first input. */
+    private static final int INPUTS_KEPT = 100;
 
     private OldInputs() {}
 
@@ -58,6 +64,26 @@ public final class OldInputs {
     /** The highest number near this run's that was the name of one of the feed's inputs. */
     public static OptionalLong lastNumber(Feed feed, FileRun run) {
         return highestNumber(feed.getInputsList(), run);
+    }
+
+    /** A record of the run, if the inputs from before a restore show that it came right after the feed's last. */
+    public static Optional<Feed.Run> asNext(List<Long> stored, Feed feed, OptionalLong last, FileRun run) {
+        int index = stored.lastIndexOf(hash(run.digits()));
+        boolean isNext = last.isPresent()
+                ? index > 0 && hashesOf(last.getAsLong(), run).contains(stored.get(index - 1))
+                : index == 0 && stored.size() < INPUTS_KEPT && !FileRuns.isOfFiles(feed);
+        return Optional.of(Feed.Run.newBuilder()
+                        .setNumber(run.number())
+                        .addEarlierNumbers(last.orElse(RunHistory.START))
+                        .addEarlierChecksums(0)
+                        .build())
+                .filter(unused -> isNext);
+    }
+
+    private static List<Long> hashesOf(long number, FileRun spelt) {
+        String digits = Long.toString(number);
+        return List.of(
+                hash(digits), hash(Strings.padStart(digits, spelt.digits().length(), '0')));
     }
 
     private static void requireOtherBytes(Feed old, FileRun run, boolean isFirst) {

@@ -176,6 +176,34 @@ class FileRunTest {
     }
 
     @Test
+    void theirStoredHashesSayWhichIsNext() {
+        restore(
+                feed,
+                Resends.Awaited.newBuilder()
+                        .addInputs(hash("010"))
+                        .addInputs(hash("020"))
+                        .addInputs(hash("030")));
+
+        assertThatThrownBy(() -> begin("020", 2)).hasMessageContaining("unfinished-input@start");
+        write("010", 1);
+        marks = List.of(FileRuns.end(10));
+        assertThatThrownBy(() -> begin("030", 3)).hasMessageContaining("unfinished-input@10");
+        assertThat(begin("020", 2)).isTrue();
+    }
+
+    @Test
+    void aStartThatRelease060NotedCountsOnlyInTheFeedsFirstEpoch() {
+        Feed saved = feed;
+        Feed.Builder stored =
+                feed.toBuilder().setRun(Feed.Run.newBuilder().setNumber(5).setPrevious(-1));
+
+        restore(saved, Resends.Awaited.newBuilder().setRun(5).setRecord(RunHistory.recordOf(stored)));
+        assertThat(begin("5", 7)).isTrue();
+        restore(saved, Resends.Awaited.newBuilder().setRun(5).setRecord(RunHistory.recordOf(stored.setEpoch(2))));
+        assertThatThrownBy(() -> begin("5", 7)).hasMessageContaining("Nothing says which is the first");
+    }
+
+    @Test
     void aRunOfAnEarlierEpochIsNeitherSentAgainNorPassedOverUnasked() {
         write("5", 7);
         feed = feed.toBuilder().setTrust(Feed.Trust.MAY_BE_PARTIAL).build();

@@ -1,6 +1,7 @@
 package dev.tarn.protocol.control;
 
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.FeedOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,6 +20,21 @@ public record RunHistory(List<Feed.Run> records) {
 
     private static final long NO_CHECKSUM = 0;
 
+    /** The feed's highest run, with all that is known of the earlier ones. */
+    public static Feed.Run recordOf(FeedOrBuilder feed) {
+        Feed.Run run = feed.getRun();
+        // Release 0.6.0 noted each new epoch as a start, though runs had come before.
+        boolean isFirstEpoch = feed.getRestored()
+                ? feed.getBackupEpoch() == 0
+                : (feed.hasMarksFrom() ? feed.getMarksFrom().getFirstEpoch() : feed.getEpoch()) == 1;
+        return hasOnlyPrevious(run) && (run.getPrevious() != START || isFirstEpoch)
+                ? run.toBuilder()
+                        .addEarlierNumbers(run.getPrevious())
+                        .addEarlierChecksums(NO_CHECKSUM)
+                        .build()
+                : run;
+    }
+
     /** A run that comes after all that the feed has had. */
     public static Feed.Run.Builder following(Feed feed) {
         Feed.Run.Builder next = Feed.Run.newBuilder();
@@ -27,11 +43,11 @@ public record RunHistory(List<Feed.Run> records) {
                     ? next
                     : next.addEarlierNumbers(START).addEarlierChecksums(NO_CHECKSUM);
         }
-        if (feed.getRun().hasUnmarkedThrough()) {
-            next.setUnmarkedThrough(feed.getRun().getUnmarkedThrough());
+        Feed.Run last = recordOf(feed);
+        if (last.hasUnmarkedThrough()) {
+            next.setUnmarkedThrough(last.getUnmarkedThrough());
         }
-        return next.addAllEarlierNumbers(latest(numbers(feed.getRun())))
-                .addAllEarlierChecksums(latest(checksums(feed.getRun())));
+        return next.addAllEarlierNumbers(latest(numbers(last))).addAllEarlierChecksums(latest(checksums(last)));
     }
 
     /** The run that came after this one, if that is known. */
@@ -65,21 +81,15 @@ public record RunHistory(List<Feed.Run> records) {
     }
 
     private static List<Long> numbers(Feed.Run run) {
-        List<Long> all =
-                new ArrayList<>(knowsOnlyPrevious(run) ? List.of(run.getPrevious()) : run.getEarlierNumbersList());
+        List<Long> all = new ArrayList<>(run.getEarlierNumbersList());
         all.add(run.getNumber());
         return all;
     }
 
     private static List<Long> checksums(Feed.Run run) {
-        List<Long> all = new ArrayList<>(knowsOnlyPrevious(run) ? List.of(NO_CHECKSUM) : run.getEarlierChecksumsList());
+        List<Long> all = new ArrayList<>(run.getEarlierChecksumsList());
         all.add(run.getChecksum());
         return all;
-    }
-
-    /** Release 0.6.0 noted each new epoch as a start, though runs had come before. */
-    private static boolean knowsOnlyPrevious(Feed.Run run) {
-        return hasOnlyPrevious(run) && run.getPrevious() != START;
     }
 
     /** Whether release 0.6.0 began the run. */

@@ -61,12 +61,19 @@ public final class ResendRules {
     /** The feed's runs by its own record, and by that from before a restore. */
     public static RunHistory history(DatasetOrBuilder dataset, int index, FeedOrBuilder feed) {
         return new RunHistory(Stream.concat(
-                        feed.hasRun() ? Stream.of(feed.getRun()) : Stream.empty(),
+                        feed.hasRun() ? Stream.of(RunHistory.recordOf(feed)) : Stream.empty(),
                         find(dataset.getResends(), index)
                                 .filter(Resends.Awaited::hasRecord)
                                 .map(Resends.Awaited::getRecord)
                                 .stream())
                 .toList());
+    }
+
+    /** The hashes of the inputs that an awaited feed had from release 0.5.0 or earlier, oldest first. */
+    public static List<Long> oldInputs(DatasetOrBuilder dataset, int feed) {
+        return find(dataset.getResends(), feed)
+                .map(Resends.Awaited::getInputsList)
+                .orElse(List.of());
     }
 
     /** Whether the dataset takes no push or patch. */
@@ -182,11 +189,14 @@ public final class ResendRules {
                 Resends.Awaited.Builder awaited = resends.addFeedsBuilder().setFeed(index);
                 earlier.ifPresent(awaited::mergeFrom);
                 if (feed.hasRun() && feed.getRun().getNumber() >= awaited.getRun()) {
-                    awaited.setRun(feed.getRun().getNumber()).setRecord(feed.getRun());
+                    awaited.setRun(feed.getRun().getNumber()).setRecord(RunHistory.recordOf(feed));
                 }
                 if (FileRuns.isOfFiles(feed)
                         && earlier.map(before -> !hasGoal(before)).orElse(FileRuns.isUnnumbered(feed))) {
                     awaited.setUntilTold(true);
+                }
+                if (earlier.isEmpty()) {
+                    awaited.addAllInputs(feed.getInputsList());
                 }
             }
         }
