@@ -13,7 +13,7 @@ so a feed, a retry or a checkpoint brought the loss back. The search itself had 
 **Fix.** [A restore has one cut](../restores.md#one-cut-and-a-record-that-a-controller-owns), which it takes before it reads rows, and announces. The rule that takes the cut also decides about `--confirm`.
 
 **The remainder, in release 0.7.0.** A backup of 0.5.0 or earlier was still read whole before the cut. [Its cut now comes first](../restores.md#the-cut-of-an-older-backup).
-[A script](../trials/bugs/S1360-old-backup-is-read-before-the-cut.py) writes while such a backup is read. SCRIPTRESULT
+[A script](../trials/bugs/S1360-old-backup-is-read-before-the-cut.py) writes while such a backup is read.
 `SlowRestoreIT.theCutComesBeforeSuchABackupIsRead` shows the order. The cost is that feeds wait during that reading, and that a retry of one of the backup's own writes in that time undoes the restore.
 `aBackupWhoseNotesLieAmongItsRowsIsReadWhole` makes such a retry, so it now expects that refusal, and retries again after a second restore.
 
