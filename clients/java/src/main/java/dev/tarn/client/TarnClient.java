@@ -21,6 +21,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
@@ -50,7 +51,7 @@ public final class TarnClient implements AutoCloseable {
     private final ClusterConfig cluster;
     final Loop loop;
     private final Log log;
-    private final Runnable closeParts;
+    private volatile Runnable closeParts = () -> {};
     private final ControlView control;
     private final Peers peers;
     private final Router router;
@@ -68,12 +69,9 @@ public final class TarnClient implements AutoCloseable {
             Transport transport,
             List<Lane> lanes,
             Log log,
-            RandomGenerator random,
-            Runnable closeParts) {
+            RandomGenerator random) {
         this.cluster = cluster;
         this.loop = loop;
-
-        this.closeParts = closeParts;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         this.log = NoLog.is(log) ? log : new PositionedLog(log, control::state);
@@ -156,13 +154,23 @@ public final class TarnClient implements AutoCloseable {
         NettyTransport transport = new NettyTransport(cluster, 1);
         NettyLanes lanes = new NettyLanes(transport, threads);
         Log log = NoLog.orKafka(cluster, region);
-        return new TarnClient(
-                cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom(), () -> {
-                    try (transport;
-                            lanes) {
-                        log.close();
-                    }
-                });
+        TarnClient client =
+                new TarnClient(cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom());
+        HeapShortages shortages = new HeapShortages(() -> {
+            transport.mend();
+            lanes.mend();
+            client.control.follower.pollAnew();
+            client.reader.mend();
+            client.writer.mend();
+        });
+        client.closeParts = () -> {
+            try (transport;
+                    lanes;
+                    shortages) {
+                log.close();
+            }
+        };
+        return client;
     }
 
     /** A client on the given parts, such as a simulation's. Closing it closes none of them. */
@@ -181,7 +189,7 @@ public final class TarnClient implements AutoCloseable {
             Log log,
             RandomGenerator random) {
         checkRegion(cluster, region);
-        return new TarnClient(cluster, region, loop, transport, lanes, log, random, () -> {});
+        return new TarnClient(cluster, region, loop, transport, lanes, log, random);
     }
 
     private static void checkRegion(ClusterConfig cluster, String region) {

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.HeapShortages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -87,6 +88,8 @@ final class Appender implements AutoCloseable {
     private long flowingNanos = System.nanoTime();
 
     private boolean busy;
+    /** Set while a record is between two places. */
+    private @Nullable Append inHand;
 
     Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers, @Nullable Pacers pacers) {
         this(lane, producers, pacers, null, false);
@@ -155,21 +158,7 @@ final class Appender implements AutoCloseable {
 
     private void run() {
         try {
-            while (!closed) {
-                lineUpArrivals();
-                lines.values().forEach(this::send);
-                lines.values().removeIf(Queue::isEmpty);
-                deadlines.check();
-                if (deadlines.onlyCancelledLeft()) {
-                    // It would keep them in its buffer until they expire, if their topic is gone.
-                    dropProducer();
-                }
-                if (producer != null && !attempts.awaitsAFarTurn()) {
-                    stalls.check(producer);
-                }
-            }
-        } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
+            HeapShortages.outlast(this::appendUntilClosed);
         } catch (RuntimeException | Error fatal) {
             death = fatal;
             LoggerFactory.getLogger(Appender.class).error("This client can append nothing more to the log", fatal);
@@ -183,6 +172,47 @@ final class Appender implements AutoCloseable {
             settled.countDown();
             dropProducer();
         }
+    }
+
+    private void appendUntilClosed() {
+        if (inHand != null) {
+            abandon(inHand);
+        }
+        try {
+            while (!closed) {
+                lineUpArrivals();
+                if (producer != null && !aborted.get() && SteadyProducers.releaseIfDead(producer)) {
+                    // Its records end by their deadlines.
+                    halted |= halts && !deadlines.isIdle();
+                    dropProducer();
+                }
+                lines.values().forEach(this::send);
+                lines.values().removeIf(Queue::isEmpty);
+                deadlines.check();
+                if (deadlines.onlyCancelledLeft()) {
+                    // It would keep them in its buffer until they expire, if their topic is gone.
+                    dropProducer();
+                }
+                if (producer != null && !attempts.awaitsAFarTurn()) {
+                    stalls.check(producer);
+                }
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** For the record at which the heap ran out. The producer may have queued it, or a part of it. */
+    private void abandon(Append append) {
+        KafkaException cause = new KafkaException("this process's heap was full");
+        halted = halts;
+        if (append.producer != null) {
+            append.giveUp(cause);
+            dropProducer();
+        }
+        lines.values().forEach(line -> line.remove(append));
+        refuse(append, notSent(ErrorCode.UNAVAILABLE, cause));
+        inHand = null;
     }
 
     /** Closing the producer would call no attempt back, so it stays open until each write is answered or can't land. */
@@ -216,8 +246,10 @@ final class Appender implements AutoCloseable {
         }
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             if (append != wakeUp) {
+                inHand = append;
                 lines.computeIfAbsent(append.topic, unused -> new ArrayDeque<>())
                         .add(append);
+                inHand = null;
             }
         }
     }
@@ -237,15 +269,16 @@ final class Appender implements AutoCloseable {
             if (waits && !cancelled) {
                 return;
             }
+            inHand = append;
             Exception refusal =
                     cancelled ? new TarnException(ErrorCode.UNAVAILABLE, "The write was cancelled") : offer(append);
             if (refusal == null) {
                 flowingNanos = System.nanoTime();
-                waitingBytes.addAndGet(-append.bytes());
                 append.value = SENT;
                 stalls.sent(append.topic, append);
                 pace(append, pacer);
                 deadlines.watch(append);
+                waitingBytes.addAndGet(-append.bytes());
             } else if (refusal instanceof TarnException known) {
                 refuse(append, known);
             } else if (refusal instanceof AuthenticationException) {
@@ -258,9 +291,11 @@ final class Appender implements AutoCloseable {
             } else if (!(refusal instanceof RetriableException) || append.expired()) {
                 refuse(append, notSent(ErrorCode.UNAVAILABLE, refusal));
             } else {
+                inHand = null;
                 return;
             }
             line.remove();
+            inHand = null;
         }
     }
 

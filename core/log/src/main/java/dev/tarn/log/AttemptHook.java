@@ -1,5 +1,8 @@
 package dev.tarn.log;
 
+import static dev.tarn.log.SteadyProducers.SENDER;
+import static dev.tarn.log.SteadyProducers.field;
+import static dev.tarn.log.SteadyProducers.read;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.AbstractInvocationHandler;
@@ -37,7 +40,6 @@ final class AttemptHook extends AbstractInvocationHandler {
     }
 
     private static final Field REQUEST_DATA = field(ProduceRequest.Builder.class, "", "data");
-    private static final Field SENDER = field(KafkaProducer.class, "", "sender");
     private static final Field BATCHES = field(Sender.class, "", "inFlightBatches");
     private static final Field THUNKS = field(ProducerBatch.class, "", "thunks");
     private static final Field LAST_ATTEMPT = field(ProducerBatch.class, "", "lastAttemptMs");
@@ -132,24 +134,5 @@ final class AttemptHook extends AbstractInvocationHandler {
 
     private static Log.@Nullable Ends caller(Object thunk) {
         return read(CALLBACK, read(CALLBACKS, thunk)) instanceof Owned record ? record.caller() : null;
-    }
-
-    private static Object read(Field field, Object owner) {
-        try {
-            return field.get(owner);
-        } catch (IllegalAccessException e) {
-            throw SteadyProducers.wrongKafka(e);
-        }
-    }
-
-    private static Field field(Class<?> outer, String nested, String name) {
-        try {
-            Field field = Class.forName(outer.getName() + nested, false, outer.getClassLoader())
-                    .getDeclaredField(name);
-            field.setAccessible(true);
-            return field;
-        } catch (ReflectiveOperationException e) {
-            throw SteadyProducers.wrongKafka(e);
-        }
     }
 }

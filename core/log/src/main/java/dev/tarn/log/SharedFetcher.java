@@ -1,6 +1,7 @@
 package dev.tarn.log;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.protocol.runtime.HeapShortages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ final class SharedFetcher implements AutoCloseable {
         recycles = lane == TrafficClass.BULK;
         keepsIdle = lane != TrafficClass.BULK;
         busyNanos = TimeUnit.MILLISECONDS.toNanos(lane.busyMs);
-        thread = LogThreads.daemon("tarn-log-read", lane, this::run);
+        thread = LogThreads.daemon("tarn-log-read", lane, () -> HeapShortages.outlast(this::run));
         thread.start();
     }
 

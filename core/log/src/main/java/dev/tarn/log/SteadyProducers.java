@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import com.google.common.base.Throwables;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -9,9 +10,11 @@ import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serializer;
@@ -24,6 +27,11 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * caught up. Only a constructor that isn't public takes another, and an application's process is not Tarn's to patch.
  */
 final class SteadyProducers {
+    static final Field SENDER = field(KafkaProducer.class, "", "sender");
+
+    private static final Field IO_THREAD = field(KafkaProducer.class, "", "ioThread");
+    private static final Field CLIENT = field(Sender.class, "", "client");
+
     private SteadyProducers() {}
 
     /** The wall time of its start, plus the monotonic clock. */
@@ -91,6 +99,34 @@ final class SteadyProducers {
             if (e.getCause() != null) {
                 Throwables.throwIfUnchecked(e.getCause());
             }
+            throw wrongKafka(e);
+        }
+    }
+
+    /** Closes the connections of a producer whose thread an Error has ended, and returns whether it was one. Kafka goes on taking records. */
+    static boolean releaseIfDead(Producer<?, ?> producer) {
+        if (!(producer instanceof KafkaProducer) || ((Thread) read(IO_THREAD, producer)).isAlive()) {
+            return false;
+        }
+        Utils.closeQuietly((KafkaClient) read(CLIENT, read(SENDER, producer)), "a producer's network client");
+        return true;
+    }
+
+    static Object read(Field field, Object owner) {
+        try {
+            return field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw wrongKafka(e);
+        }
+    }
+
+    static Field field(Class<?> outer, String nested, String name) {
+        try {
+            Field field = Class.forName(outer.getName() + nested, false, outer.getClassLoader())
+                    .getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (ReflectiveOperationException e) {
             throw wrongKafka(e);
         }
     }

@@ -1,6 +1,7 @@
 package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
@@ -9,6 +10,7 @@ import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -87,6 +89,29 @@ class AppenderTest {
         assertThat(AppendDeadlines.hasPassed(timestamp, 501_000)).isFalse();
         assertThat(AppendDeadlines.hasPassed(timestamp, 500_000 + Log.STREAM_PATIENCE_MS))
                 .isTrue();
+    }
+
+    /** H1918. */
+    @Test
+    void aPassingShortageOfHeapFailsOnlyTheWriteThatMetIt() {
+        AtomicBoolean isShort = new AtomicBoolean(true);
+        try (Appender appender = new Appender(
+                TrafficClass.LIVE,
+                unused -> {
+                    if (isShort.getAndSet(false)) {
+                        throw new OutOfMemoryError();
+                    }
+                    return producer;
+                },
+                null)) {
+            assertThatThrownBy(appender.append("topic", 0, 0, new byte[1])::join)
+                    .hasMessageContaining("heap was full");
+            CompletableFuture<RecordMetadata> next = appender.append("topic", 0, 0, new byte[1]);
+            while (!producer.completeNext()) {
+                Thread.onSpinWait();
+            }
+            assertThat(next.join().offset()).isZero();
+        }
     }
 
     @Test

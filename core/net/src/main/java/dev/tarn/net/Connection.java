@@ -106,6 +106,25 @@ final class Connection {
         }
     }
 
+    /** After a shortage of heap, which may have taken its flush or its sweep. */
+    void mend() {
+        try {
+            loop.execute(() -> {
+                flushScheduled.set(false);
+                inNextSweep = false;
+                firstDeadlineMs = Long.MIN_VALUE;
+                sweeps.cancel();
+                sweeps.needBy(ThreadLoop.clockMs());
+                scheduleSweep();
+                if (!outbox.isEmpty()) {
+                    wake();
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            // Its requests have failed.
+        }
+    }
+
     private void flush() {
         flushScheduled.set(false);
         if (closedMs != NOT_WAITING && outage.explains(closedMs, ThreadLoop.clockMs())) {
@@ -231,7 +250,7 @@ final class Connection {
         ByteBuf out = to.reserve(null, USUAL_REQUEST_BYTES);
         try {
             request.write(out, id);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             out.release();
             awaited.remove(id);
             request.completeExceptionally(e);

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import dev.tarn.protocol.runtime.HeapShortages;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -104,6 +105,16 @@ final class LendableEventLoop extends AbstractScheduledEventExecutor implements 
 
     private void runOwnThread() {
         handler.initialize();
+        HeapShortages.outlast(this::runUntilStopped);
+        runTasks();
+        handler.prepareToDestroy();
+        cancelScheduledTasks();
+        runTasks();
+        handler.destroy();
+        terminated.setSuccess(null);
+    }
+
+    private void runUntilStopped() {
         while (!stopping) {
             runTasks();
             if (hasWork()) {
@@ -114,12 +125,6 @@ final class LendableEventLoop extends AbstractScheduledEventExecutor implements 
                 rest();
             }
         }
-        runTasks();
-        handler.prepareToDestroy();
-        cancelScheduledTasks();
-        runTasks();
-        handler.destroy();
-        terminated.setSuccess(null);
     }
 
     /** Leaves the loop to borrowers, and returns as its runner. */

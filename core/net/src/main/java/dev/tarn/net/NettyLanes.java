@@ -3,6 +3,7 @@ package dev.tarn.net;
 import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.Lane;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -106,6 +107,16 @@ public final class NettyLanes implements AutoCloseable {
             forLargeReads = new NettyLanes(transport, 1, detour);
         }
         return (forLargeReads == null ? this : forLargeReads).lanes.get(0);
+    }
+
+    /** See {@link HeapShortages}. */
+    public void mend() {
+        links.values().forEach(all -> all.forEach(link -> link.connection.mend()));
+        synchronized (this) {
+            if (forLargeReads != null) {
+                forLargeReads.mend();
+            }
+        }
     }
 
     @Override

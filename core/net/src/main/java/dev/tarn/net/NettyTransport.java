@@ -5,6 +5,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.NativeLibraries;
 import dev.tarn.protocol.runtime.ThreadRank;
@@ -103,6 +104,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** Opens the connection that gets will use, so that the first one isn't slow. */
     public void warm(String address) {
         connection(forGets, address).wake();
+    }
+
+    /** See {@link HeapShortages}. */
+    public void mend() {
+        forCalls.values().forEach(Connection::mend);
+        forGets.values().forEach(Connection::mend);
     }
 
     private Connection connection(Map<String, Connection> connections, String address) {

@@ -28,7 +28,7 @@ abstract class Request<R> extends CompletableFuture<R> {
     final void onReply(byte type, ByteBuf body) {
         try {
             complete(decode(type, body));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             completeExceptionally(e);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.ThreadRank;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -8,8 +9,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -23,6 +26,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -39,7 +43,18 @@ public final class Sockets {
     }
 
     static EventLoopGroup eventLoops(String name, int threads, ThreadRank rank) {
-        return new MultiThreadIoEventLoopGroup(threads, rank.of(new DaemonThreads(name)), ioHandlers());
+        return new MultiThreadIoEventLoopGroup(threads, rank.of(new DaemonThreads(name)), ioHandlers()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+                return new SingleThreadIoEventLoop(this, executor, handlers) {
+                    /** Netty would shut the loop down. */
+                    @Override
+                    protected void run() {
+                        HeapShortages.outlast(super::run);
+                    }
+                };
+            }
+        };
     }
 
     static IoHandlerFactory ioHandlers() {

@@ -51,7 +51,8 @@ final class Sweeps {
         }
     }
 
-    private void cancel() {
+    /** Drops the timer. The next {@link #needBy} sets a new one. */
+    void cancel() {
         if (timer != null) {
             timer.cancel(false);
         }

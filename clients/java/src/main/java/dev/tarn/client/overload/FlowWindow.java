@@ -57,6 +57,14 @@ public final class FlowWindow {
         }
     }
 
+    /** After a shortage of heap, which may have taken its tasks. */
+    public void mend() {
+        reviewScheduled = false;
+        admissionScheduled = false;
+        release(0);
+        scheduleReview();
+    }
+
     private void admitWaiting() {
         admissionScheduled = false;
         long nowMs = lane.nowMs();

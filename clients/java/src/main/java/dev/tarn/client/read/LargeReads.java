@@ -1,6 +1,7 @@
 package dev.tarn.client.read;
 
 import dev.tarn.protocol.runtime.Lane;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +55,7 @@ final class LargeReads {
         return opened != null && opened.lane.isCurrent();
     }
 
-    void failAll() {
-        ReadLane opened = lane;
-        if (opened != null) {
-            opened.failAll();
-        }
+    Optional<ReadLane> ifOpen() {
+        return Optional.ofNullable(lane);
     }
 }

@@ -3,6 +3,7 @@ package dev.tarn.client.read;
 import dev.tarn.client.overload.FlowWindow;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Lane;
@@ -76,6 +77,10 @@ final class Read implements Runnable, FlowWindow.Applicant {
     @Override
     public void admit(long nowMs) {
         roomBytes = bytes;
+        if (ended) {
+            keepRoom(0);
+            return;
+        }
         advance(lane.nowNanos());
     }
 
@@ -87,6 +92,20 @@ final class Read implements Runnable, FlowWindow.Applicant {
                         .patience
                         .giveUp(request.dataset(), request.patienceMs(), request.startMs(), nowMs),
                 nowMs);
+    }
+
+    /** After a shortage of heap, which may have taken its timer or its start. It ends by its deadline all the same. */
+    void mend() {
+        window.mend();
+        lane.schedule(Math.max(0, request.deadlineMs() - lane.nowMs()), () -> {
+            if (!ended) {
+                fail(
+                        new TarnException(
+                                ErrorCode.UNAVAILABLE,
+                                "The read had no answer in time. This process's heap was full meanwhile"),
+                        lane.nowMs());
+            }
+        });
     }
 
     /** Does what follows from the latest event. */

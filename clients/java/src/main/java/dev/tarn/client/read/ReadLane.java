@@ -60,12 +60,20 @@ final class ReadLane {
     }
 
     void failAll() {
+        live().forEach(read -> read.request.fail(Lifetime.closedError()));
+    }
+
+    void mend() {
+        lane.execute(() -> live().forEach(Read::mend));
+    }
+
+    private List<Read> live() {
         List<Read> live = new ArrayList<>();
         synchronized (this) {
             for (Read read = newest; read != null; read = read.previous) {
                 live.add(read);
             }
         }
-        live.forEach(read -> read.request.fail(Lifetime.closedError()));
+        return live;
     }
 }

@@ -25,6 +25,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.rules.PushSchemas;
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -275,11 +277,17 @@ public final class Reader implements ReadSource {
         return lanes[usual];
     }
 
+    /** See {@link HeapShortages}. */
+    public void mend() {
+        allLanes().forEach(ReadLane::mend);
+    }
+
     /** Call it once the lifetime has ended. */
     public void close() {
-        for (ReadLane lane : lanes) {
-            lane.failAll();
-        }
-        largeReads.failAll();
+        allLanes().forEach(ReadLane::failAll);
+    }
+
+    private Stream<ReadLane> allLanes() {
+        return Stream.concat(Stream.of(lanes), largeReads.ifOpen().stream());
     }
 }

@@ -93,6 +93,12 @@ final class Gatherer {
     void close() {
         synchronized (this) {
             closed = true;
+        }
+        flushAll();
+    }
+
+    void flushAll() {
+        synchronized (this) {
             List.copyOf(groups.keySet()).forEach(this::submit);
         }
         announce();

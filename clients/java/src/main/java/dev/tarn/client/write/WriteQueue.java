@@ -233,6 +233,16 @@ final class WriteQueue {
                         && sentBytes <= maxSentBytes);
     }
 
+    /** After a shortage of heap, which may have taken a lane's next turn. */
+    synchronized void mend() {
+        for (Lane lane : lanes.values()) {
+            if (lane.advancing) {
+                loop.execute(() -> advance(lane));
+            }
+        }
+        loop.execute(() -> refuseDropped(REFUSALS_PER_TURN));
+    }
+
     /** Refuses the waiters. The lifetime must have ended, so that no more come. */
     void close() {
         synchronized (this) {

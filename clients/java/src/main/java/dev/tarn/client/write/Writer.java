@@ -25,6 +25,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.migrate.OldPushes;
 import dev.tarn.protocol.rules.PushSchemas;
+import dev.tarn.protocol.runtime.HeapShortages;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -196,6 +197,12 @@ public final class Writer {
     /** See {@link WriteSequence#isFull}. */
     public boolean fillsQuota(String name, int writes, long bytes) {
         return bytes + (long) writes * EncodedWrites.OVERHEAD_BYTES >= bytesPerSecond(name);
+    }
+
+    /** See {@link HeapShortages}. */
+    public void mend() {
+        loop.execute(gatherer::flushAll);
+        queue.mend();
     }
 
     public void close() {

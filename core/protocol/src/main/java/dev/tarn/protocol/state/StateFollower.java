@@ -120,6 +120,11 @@ public final class StateFollower implements AutoCloseable {
         loop.schedule(STAGGER_MS, () -> raceForFirstState(1));
     }
 
+    /** Begins a poll in place of the running one, which a shortage of heap may have taken. */
+    public void pollAnew() {
+        loop.execute(this::poll);
+    }
+
     /** Its next_offset is 0 until a source has answered. */
     public ClusterState state() {
         return relay.state();
