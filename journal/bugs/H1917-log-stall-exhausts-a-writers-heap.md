@@ -13,3 +13,5 @@
 **What remains.** A batch that can't be encoded yet, because the client lacks the state or a schema, still counts for 4 KiB whatever its size.
 
 **Test.** `WriteOverloadTest.aStallKeepsNoMoreThanTheQueueCounts`.
+
+**Rerun.** Its script and the variant with sessions no longer show it, and the control passes, in one run each. The test failed on the old code.

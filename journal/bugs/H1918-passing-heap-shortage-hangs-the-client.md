@@ -20,3 +20,5 @@ A soft reference shows that a shortage may have happened, wherever it was caught
 **What remains.** A write or a command whose own completion runs out of memory halfway can still lack an outcome. Later calls work. The embedded reader's own tasks are not mended.
 
 **Tests.** `HeapShortageIT` and `AppenderTest.aPassingShortageOfHeapFailsOnlyTheWriteThatMetIt`.
+
+**Rerun.** Its script no longer shows it, and the control passes, in one run each. It was not run on 0.6.0 here, but the tests failed on that code.

@@ -11,3 +11,5 @@
 **Cost.** Half as many counts are admitted at once, and the others wait or are refused before anything is written. A gateway of 0.6.0 names no sizes, so its large values can still lose their counts.
 
 **Test.** `CountsTest.everyWatchThatIsAdmittedGivesItsCount`.
+
+**Rerun.** Its script no longer shows it, and the control passes, in one run each. It was not run on 0.6.0 here, but the tests failed on that code.

@@ -26,3 +26,5 @@ It also counts bytes that lie unread in the kernel, since the producer's thread 
 **What remains.** A link that is so slow that a closed socket's rest outlasts 50 checks of reading. That is [S617](S617-late-request-through-a-proxy.md)'s limit.
 
 **Tests.** `LateChangesTest.aWriteIsDatedBackToBeforeACloseThatAPipelineMayHide` and `CallerOrderTest`.
+
+**Rerun.** Its script showed it on 0.6.0 here, and no longer does. The control passes. One run each.

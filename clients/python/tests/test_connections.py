@@ -242,6 +242,28 @@ def test_a_write_has_a_deadline_by_the_gateways_clock(
     assert "tarn-clock: run:5" in server.heads[1]
 
 
+@pytest.mark.parametrize("through_httpx", [False, True])
+def test_a_write_must_arrive_promptly_and_gets_longer_while_it_is_refused_as_late(
+    server: Server, connect: Callable[..., Run], through_httpx: bool
+) -> None:
+    """S1962."""
+
+    def refusal(code: bytes) -> list[bytes]:
+        body = b'{"error":{"code":"%b","message":"Late"}}' % code
+        return [b"HTTP/1.1 408 Timeout\r\nTarn-Time: 1000000\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body)]
+
+    server.script = [refusal(b"DEADLINE_PASSED"), refusal(b"ARRIVED_LATE"), refusal(b"ARRIVED_LATE"), [ok()]]
+    started = time.monotonic()
+
+    connect(server.url, timeout=20, through_httpx=through_httpx)("delete", 1)
+
+    took_ms = (time.monotonic() - started) * 1000
+    allowed_ms = [int(head.split("tarn-arrive-by: ")[1].split()[0]) - 1_000_000 for head in server.heads[1:]]
+    assert len(allowed_ms) == 3
+    for least_ms, ms in zip([250, 500, 1000], allowed_ms, strict=True):
+        assert least_ms <= ms <= least_ms + 3 * took_ms + 5
+
+
 def test_a_deadline_goes_by_the_own_clock_if_a_proxy_hides_the_gateways(
     server: Server, connect: Callable[..., Run]
 ) -> None:

@@ -3,7 +3,7 @@
 import json
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from ._calls import Document, Request
 from ._errors import OutcomeUnknownError, TarnError
@@ -12,7 +12,9 @@ from ._http import Address, NoAnswerError, Response
 from ._types import Trace
 
 # These say nothing against the gateway's next answer.
-_PASSING = ("OVERLOADED", "SESSION_AHEAD", "DEADLINE_PASSED")
+_PASSING = ("OVERLOADED", "SESSION_AHEAD", "DEADLINE_PASSED", "ARRIVED_LATE")
+# The time that a change has to arrive doubles with each, and then outlasts any deadline.
+_MOST_LATE_ARRIVALS = 8
 _SILENCE_S = 1.0
 _SHORTEST_REST_S = 2.0
 _LONGEST_REST_S = 60.0
@@ -120,10 +122,23 @@ class Gateways:
             if failures and request.left_s() == 0:
                 break
             gateway.rest(gateway.rest_s)
-            yield Attempt(gateway, request, failures)
-            if failures[-1].code == "DEADLINE_PASSED":
-                # The caller still waits, so the deadline was by a wrong clock. The refusal has told the right time.
-                failures.pop()
-                gateway.address.has_refused_a_deadline = True
-                yield Attempt(gateway, request, failures)
+            yield from _attempts_at(Attempt(gateway, request, failures))
         raise failures[0]
+
+
+def _attempts_at(attempt: Attempt) -> Iterator[Attempt]:
+    """Asks the same gateway again while it refuses a change only for its timing."""
+    address, failures = attempt.gateway.address, attempt.failures
+    knows_the_time, late_arrivals = False, 0
+    while True:
+        yield attempt
+        if failures[-1].code == "DEADLINE_PASSED" and not knows_the_time:
+            # The caller still waits, so the deadline was by a wrong clock. The refusal has told the right time.
+            knows_the_time = address.has_refused_a_deadline = True
+        elif failures[-1].code == "ARRIVED_LATE" and late_arrivals < _MOST_LATE_ARRIVALS:
+            late_arrivals += 1
+            address.allow_for_lateness(time.monotonic() - attempt.started, late_arrivals)
+        else:
+            return
+        failures.pop()
+        attempt = replace(attempt, started=time.monotonic(), answered=False)

@@ -28,6 +28,9 @@ _LONGEST_DEADLINE_S = 40.0
 _SLOWEST_BYTES_PER_S = 64 << 10
 # A time daemon may slew either machine's clock by a tenth.
 _SLOWEST_CLOCK = 0.8
+# A change that is longer on its way is refused and sent again, since its process may have been killed meanwhile.
+_PROMPT_S = 0.25
+_SLOW_LINK_KEPT_S = 600.0
 _READ_BYTES = 256 << 10
 _ASYNC_CONNECTIONS = 100
 
@@ -56,6 +59,17 @@ class Address:
         self._heard: tuple[int, str, float] | None = None
         # Whether a refusal has come. If that told no time, a proxy takes the header out.
         self.has_refused_a_deadline = False
+        # How long a change may be on its way while the link is slow, and the monotonic time until which that holds.
+        self._slow_link = _PROMPT_S, 0.0
+
+    def _transit_s(self) -> float:
+        transit_s, until = self._slow_link
+        return transit_s if time.monotonic() < until else _PROMPT_S
+
+    def allow_for_lateness(self, took_s: float, refusals: int) -> None:
+        """For a call that has arrived late so often, most recently in a round trip of `took_s`."""
+        transit_s = max(self._transit_s(), 2 * took_s, _PROMPT_S * 2**refusals)
+        self._slow_link = transit_s, time.monotonic() + _SLOW_LINK_KEPT_S
 
     def hear_time(self, time_ms: str, setting: str) -> None:
         with suppress(ValueError):
@@ -72,7 +86,11 @@ class Address:
         if heard is None or (age_s := time.monotonic() - heard[2]) > timeout_s:
             return {"tarn-deadline": "0"}
         flight.deadline = time.monotonic() + timeout_s
-        deadline = {"tarn-deadline": str(heard[0] + int(_SLOWEST_CLOCK * (age_s + timeout_s) * 1000))}
+        transit_s = self._transit_s() + len(message.content) / _SLOWEST_BYTES_PER_S
+        deadline = {
+            "tarn-deadline": str(heard[0] + int(_SLOWEST_CLOCK * (age_s + timeout_s) * 1000)),
+            "tarn-arrive-by": str(heard[0] + int((age_s + transit_s) * 1000)),
+        }
         return deadline | {"tarn-clock": heard[1]} if heard[1] else deadline
 
 

@@ -127,7 +127,7 @@ def _renew_deadline(
     headers: list[tuple[bytes, bytes]], address: Address, message: Message, timeout: httpx.Timeout, flight: Flight
 ) -> None:
     """The wait for a connection must not use it up."""
-    others = [header for header in headers if header[0] not in (b"tarn-deadline", b"tarn-clock")]
+    others = [header for header in headers if header[0] not in (b"tarn-deadline", b"tarn-arrive-by", b"tarn-clock")]
     if len(others) < len(headers):
         renewed = address.deadline_headers(timeout.read or math.inf, message, flight)
         headers[:] = others + [(name.encode(), value.encode()) for name, value in renewed.items()]

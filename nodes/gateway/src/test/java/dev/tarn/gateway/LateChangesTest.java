@@ -135,6 +135,22 @@ class LateChangesTest {
         assertThat(withDeadline(60_000, request)).startsWith("HTTP/1.1 200");
     }
 
+    /** S1962. */
+    @Test
+    void nothingIsChangedByARequestThatWasLongOnItsWay() throws IOException {
+        Function<Long, String> due = inMs -> post(
+                "blobs/write",
+                "{'writes':[{'key':'k','value':'eA=='}]}",
+                "Connection: close",
+                "Tarn-Arrive-By: " + (System.currentTimeMillis() + inMs));
+
+        assertThat(withDeadline(60_000, due.apply(-1_000L)))
+                .startsWith("HTTP/1.1 408")
+                .contains("ARRIVED_LATE", "tarn-time: ");
+        assertThat(gateway.datasets.writeSessions).isEmpty();
+        assertThat(withDeadline(60_000, due.apply(60_000L))).startsWith("HTTP/1.1 200");
+    }
+
     @Test
     void aDeadlineFollowsAStepOfTheClockByWhichItWasCounted() throws IOException {
         String[] clock =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Session;
 import dev.tarn.client.session.SessionToken;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Version;
@@ -36,6 +37,20 @@ class RedisSessionsTest {
         assertThat(floors(connect(""))).containsExactly(5, 7, 3);
         assertThat(floors(Session.fromToken(connect("").token()))).containsExactly(5, 7, 3);
         assertThat(floors(connect("TARN.UNSHARE\n"))).containsExactly(0, 0, 0);
+    }
+
+    @Test
+    @KnownBug(value = "W1961", failsWith = "what the client had seen")
+    void aClientThatMovesToAnotherGatewayKeepsToWhatItSaw() throws IOException {
+        connect("").observe(0, 0, 5);
+
+        try (TestGateway other = new TestGateway()) {
+            other.datasets.put("blobs", BLOBS);
+            assertThat(other.redis("SET blobs:k v\n")).isEqualTo("+OK");
+            Session moved = other.datasets.writeSessions.getLast();
+            moved.bind(BLOBS);
+            assertThat(floors(moved)[0]).as("what the client had seen").isGreaterThanOrEqualTo(5);
+        }
     }
 
     @Test

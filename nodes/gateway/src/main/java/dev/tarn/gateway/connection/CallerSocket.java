@@ -30,6 +30,7 @@ public class CallerSocket implements RemoteCaller {
     private final SocketChannel channel;
     private final @Nullable TlsInput tls;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+    private volatile boolean arrivedLate;
     private volatile long judgedBytes;
 
     public CallerSocket(SocketChannel channel) {
@@ -53,9 +54,14 @@ public class CallerSocket implements RemoteCaller {
     }
 
     /** For the request that is being answered, in milliseconds since 1970. */
-    public void setDeadline(OptionalLong wallMs) {
+    public void setTimes(OptionalLong deadlineMs, OptionalLong arriveByMs) {
+        // The kernel's time of arrival leaves out the gateway's own delays, which hide no close.
+        arrivedLate = arriveByMs.stream()
+                .anyMatch(ms -> System.currentTimeMillis() > ms
+                        && System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos())
+                                > ms);
         long nowNanos = System.nanoTime();
-        deadlineNanos = wallMs.stream()
+        deadlineNanos = deadlineMs.stream()
                 .map(ms -> Math.clamp(ms - System.currentTimeMillis(), 0, Integer.MAX_VALUE))
                 .map(leftMs -> nowNanos + TimeUnit.MILLISECONDS.toNanos(leftMs))
                 .findAny();
@@ -74,6 +80,13 @@ public class CallerSocket implements RemoteCaller {
                     HttpResponseStatus.REQUEST_TIMEOUT,
                     "DEADLINE_PASSED",
                     "The request's deadline has passed by the gateway's clock, so nothing was changed"));
+        }
+        if (arrivedLate) {
+            return Optional.of(
+                    new HttpReply.Refusal(
+                            HttpResponseStatus.REQUEST_TIMEOUT,
+                            "ARRIVED_LATE",
+                            "The request arrived after its Tarn-Arrive-By, so nothing was changed. Send it again with a later one"));
         }
         if (hiddenClose.isAssumed()) {
             return Optional.of(

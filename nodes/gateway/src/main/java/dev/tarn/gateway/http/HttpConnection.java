@@ -40,7 +40,8 @@ public final class HttpConnection extends CallerConnection<HttpConnection.Reques
     record Request(HttpRequest head, byte @Nullable [] body) {}
 
     private static final long HEADER_BYTES = 160;
-    private static final String DEADLINE = "tarn-deadline";
+    private static final String DEADLINE = "Tarn-Deadline";
+    private static final String ARRIVE_BY = "Tarn-Arrive-By";
     private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
     /** An answer repeats it, so that a client can tell that it has the answer to its own request. */
     private static final String REQUEST_ID = "tarn-request";
@@ -87,17 +88,24 @@ public final class HttpConnection extends CallerConnection<HttpConnection.Reques
     }
 
     private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
-        String deadline = head.headers().get(DEADLINE);
-        if (deadline != null && !MILLISECONDS.matcher(deadline).matches()) {
-            return completedFuture(HttpReply.error(
-                    Inputs.invalid("Tarn-Deadline takes milliseconds since 1970, not " + Inputs.quote(deadline))));
+        try {
+            peer.setTimes(time(head, DEADLINE), time(head, ARRIVE_BY));
+        } catch (TarnException malformed) {
+            return completedFuture(HttpReply.error(malformed));
         }
-        peer.setDeadline(
-                deadline == null
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(GatewayClock.corrected(
-                                Long.parseLong(deadline), head.headers().get(GatewayClock.SETTING))));
         return router.answer(head, body);
+    }
+
+    private static OptionalLong time(HttpRequest head, String header) {
+        String ms = head.headers().get(header);
+        if (ms == null) {
+            return OptionalLong.empty();
+        }
+        if (!MILLISECONDS.matcher(ms).matches()) {
+            throw Inputs.invalid(header + " takes milliseconds since 1970, not " + Inputs.quote(ms));
+        }
+        return OptionalLong.of(
+                GatewayClock.corrected(Long.parseLong(ms), head.headers().get(GatewayClock.SETTING)));
     }
 
     @Override
