@@ -4,6 +4,7 @@ import asyncio
 import json
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timezone
@@ -79,7 +80,6 @@ def entity(user: int) -> Any:
 def gateway(monkeypatch: pytest.MonkeyPatch) -> LaggingGateway:
     lagging = LaggingGateway(concurrent_writes=1)
     http = httpx.Client(transport=httpx.MockTransport(lagging))
-    monkeypatch.setattr("tarn.feast._FRESH_S", 3600)
     monkeypatch.setattr("tarn.feast._links", Owned(this_process, dict))
     monkeypatch.setattr("tarn.feast.Client", lambda urls, credentials: tarn.Client(urls, http=http))
     return lagging
@@ -95,6 +95,23 @@ def test_a_process_reads_what_it_has_just_written() -> None:
     store.write(1, 10)
     store.write(2, 20)
     assert store.clicks(1, 2, 3) == [10, 20, None]
+
+
+def test_a_process_reads_its_write_however_long_a_replica_lags(monkeypatch: pytest.MonkeyPatch) -> None:
+    """W1966."""
+    store = Store()
+    store.write(1, 10)
+    now = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: now() + 86_400)
+    store.write(2, 20)
+    assert store.clicks(1, 2) == [10, 20]
+
+
+def test_a_session_that_a_loss_has_ended_is_given_up(gateway: LaggingGateway) -> None:
+    store = Store()
+    store.write(1, 10)
+    gateway.refusals = ["The session's token was shortened before the log lost data of p.stats. Start a new session"]
+    assert store.clicks(1) == [None]
 
 
 def test_a_process_reads_what_all_its_threads_have_just_written(gateway: LaggingGateway) -> None:

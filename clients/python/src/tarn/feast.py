@@ -41,9 +41,8 @@ _KEYS_PER_CALL = 100_000
 _WRITE_ROWS = 2_000
 _WRITE_BYTES = 2 << 20
 _OVERLOAD_PAUSES_S = (0.5, 1, 2, 4, 8, 16)
-# After this long a saved write is readable everywhere, with no session.
-_FRESH_S = 10
-_FOREIGN_SESSION = "The session is not from dataset "
+# How a gateway refuses a session for good: the dataset was made again, or an operator has accepted a loss.
+_ENDED_SESSIONS = ("The session is not from dataset {},", "was shortened before the log lost data of {}. ")
 
 
 class TarnOnlineStoreConfig(FeastConfigBaseModel):
@@ -98,47 +97,34 @@ _gathering: ContextVar[_Gathering | None] = ContextVar("gathering", default=None
 _lags_ms: ContextVar[list[int] | None] = ContextVar("lags_ms", default=None)
 
 
-@dataclass
-class _Writes:
-    session: Session[Any]
-    running: int = 0
-    ended: float = 0.0
-
-
 class _Link:
-    """A process's client of one cluster, and its recent writes. Each FeatureStore makes an online store of its own."""
+    """A process's client of one cluster, and the sessions of its writes. Each FeatureStore makes an online store of its own."""
 
     def __init__(self, client: Client, async_client: AsyncClient) -> None:
         self.client = client
         self._async_client = async_client
         self._lock = threading.Lock()
-        self._written: dict[str, _Writes] = {}
+        # A replica can lag for any time, so a session is kept for as long as the process lives.
+        self._written: dict[str, Session[Any]] = {}
 
     async def write(self, name: str, rows: _Rows) -> None:
         """It blocks."""
         with self._lock:
-            writes = self._written[name] = self._recent(name) or _Writes(self.client.records(name).session())
-            writes.running += 1
-        try:
-            _write(writes.session, rows)
-            writes.ended = time.monotonic()
-        finally:
-            with self._lock:
-                writes.running -= 1
+            session = self._written.setdefault(name, self.client.records(name).session())
+        _write(session, rows)
 
     async def in_sessions(self, names: Sequence[str], call: Callable[[], Awaitable[T]]) -> T:
-        """A dataset that was made again refuses the session of its predecessor, and the call then gets new ones."""
+        """The call is made again without the sessions that have been refused for good."""
         used = {name: self._written.get(name) for name in names}
         try:
             return await call()
         except TarnError as error:
-            if error.code != "INVALID" or _FOREIGN_SESSION not in error.message:
-                raise
+            ended = [name for name in used if any(words.format(name) in error.message for words in _ENDED_SESSIONS)]
             with self._lock:
-                for name, writes in used.items():
-                    if f"{_FOREIGN_SESSION}{name}," in error.message and self._written.get(name) is writes:
+                for name in ended:
+                    if self._written.get(name) is used[name]:
                         self.forget(name)
-            if all(self._written.get(name) is writes for name, writes in used.items()):
+            if not ended or all(self._written.get(name) is session for name, session in used.items()):
                 raise
         return await self.in_sessions(names, call)
 
@@ -149,16 +135,12 @@ class _Link:
         return self.client.get_many(reads) if may_block else await self._async_client.get_many(reads)
 
     def _reader(self, client: Client | AsyncClient, name: str) -> Any:
-        """It shows what this process has just written."""
-        dataset, writes = client.records(name), self._recent(name)
-        return dataset.session(writes.session.token) if writes else dataset
+        """It shows what this process has written."""
+        dataset, session = client.records(name), self._written.get(name)
+        return dataset.session(session.token) if session else dataset
 
     def forget(self, name: str) -> None:
         self._written.pop(name, None)
-
-    def _recent(self, name: str) -> _Writes | None:
-        writes = self._written.get(name)
-        return writes if writes and (writes.running or time.monotonic() - writes.ended < _FRESH_S) else None
 
 
 _links: Owned[dict[tuple[object, ...], _Link]] = Owned(this_process, dict)
