@@ -1,9 +1,9 @@
-"""When AsyncClient leaves a gateway for the next."""
+"""When a client leaves a gateway for the next."""
 
 import asyncio
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -12,6 +12,9 @@ import pytest
 from test_connections import SILENCE, Server, ok
 
 import tarn
+
+EMPTY = b'{"reset":false,"rows":[],"next":"token","more":false,"version":1,"lag_ms":1}'
+NO_CHANGES = b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(EMPTY), EMPTY)
 
 
 @pytest.fixture
@@ -84,22 +87,65 @@ def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(healthy: Server
     assert deadline_ms <= time.time() * 1000, "A gateway would take the held write after its caller's next one"
 
 
+def reader(kind: str, urls: list[str]) -> Callable[..., Any]:
+    """Takes a method's name and its arguments."""
+    if kind == "async":
+        waiting = tarn.AsyncClient(urls, timeout=600).records("d")
+        return lambda method, *arguments, **options: asyncio.run(getattr(waiting, method)(*arguments, **options))
+    client = tarn.Client(urls, http=httpx.Client(timeout=600)) if kind == "httpx" else tarn.Client(urls, timeout=600)
+    return lambda method, *arguments, **options: getattr(client.records("d"), method)(*arguments, **options)
+
+
 @pytest.mark.parametrize("kind", ["blocking", "async", "httpx"])
-def test_a_reads_own_timeout_ends_its_wait_for_a_frozen_gateway(
-    frozen: socket.socket, healthy: Server, kind: str
+def test_a_reads_own_timeout_ends_its_wait_for_a_frozen_gateway(frozen: socket.socket, kind: str) -> None:
+    with pytest.raises(tarn.TarnError, match="UNAVAILABLE"):
+        reader(kind, [url(frozen)])("get", 1, timeout=0.2)
+
+
+@pytest.mark.parametrize(
+    ("kind", "timeout"), [("blocking", 8), ("async", 8), ("httpx", 8), ("blocking", None), ("async", None)]
+)
+def test_a_read_leaves_a_frozen_gateway_in_time(
+    frozen: socket.socket, healthy: Server, kind: str, timeout: float | None
 ) -> None:
-    urls = [url(frozen), healthy.url]
-    blocking = tarn.Client(urls, http=httpx.Client(timeout=600)) if kind == "httpx" else tarn.Client(urls, timeout=600)
-    waiting = tarn.AsyncClient(urls, timeout=600)
+    """H1934 and H1964. The client's own timeout is ten minutes."""
+    started = time.monotonic()
+    assert reader(kind, [url(frozen), healthy.url])("get", 1, timeout=timeout).value == {"n": 1}
+    assert time.monotonic() - started < 600
 
-    def read(timeout: float) -> tarn.Value[tarn.Record]:
-        if kind == "async":
-            return asyncio.run(waiting.records("d").get(1, timeout=timeout))
-        return blocking.records("d").get(1, timeout=timeout)
 
-    with blocking:
-        with pytest.raises(tarn.TarnError, match="UNAVAILABLE"):
-            read(0.2)
-        assert not healthy.heads
-        read(60)
-        assert healthy.heads
+@pytest.mark.parametrize("kind", ["blocking", "async"])
+def test_a_wait_for_changes_goes_on_at_the_next_gateway(frozen: socket.socket, healthy: Server, kind: str) -> None:
+    healthy.script = [[NO_CHANGES]]
+    assert reader(kind, [url(frozen), healthy.url])("changes", wait=30).next == "token"
+
+
+@pytest.mark.parametrize("kind", ["blocking", "async"])
+def test_a_read_stays_with_a_slow_gateway_that_answers_probes(healthy: Server, kind: str) -> None:
+    slow = Server()
+    slow.script = [[SILENCE]] + [[ok()]] * 100
+    with slow.listener, suppress(tarn.TarnError):
+        reader(kind, [slow.url, healthy.url])("get", 1, timeout=3)
+    assert slow.heads[1].startswith("GET /icon.svg")
+    assert not healthy.heads
+
+
+def test_waiting_consumers_leave_connections_for_reads(healthy: Server) -> None:
+    """H1923."""
+    consumers = 120
+    healthy.script = [[SILENCE]] * consumers + [[ok()]]
+
+    async def read() -> Any:
+        async with tarn.AsyncClient(healthy.url) as client:
+            waits = [asyncio.ensure_future(client.records("d").changes(wait=30)) for _ in range(consumers)]
+            try:
+                while len(healthy.script) > 1:
+                    assert not any(wait.done() for wait in waits)
+                    await asyncio.sleep(0.01)
+                return (await client.records("d").get(1)).value
+            finally:
+                for wait in waits:
+                    wait.cancel()
+                await asyncio.wait(waits)
+
+    assert asyncio.run(read()) == {"n": 1}

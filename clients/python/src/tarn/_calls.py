@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import builtins
 import json
+import math
 import time
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -53,6 +54,7 @@ ARROW = "application/vnd.apache.arrow.stream"
 _ENCODER = json.JSONEncoder(separators=(",", ":"))
 # A gateway gives up a little before its caller does, so that its error and its trace still arrive.
 _GATEWAYS_SHARE = 0.9
+_PATIENCE_S = 0.5
 _ON_THE_DATASET = {"describe": "GET", "define": "PUT", "drop": "DELETE"}
 _METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET", "erasures": "GET"}
 # The member by which a gateway's answer is known, where it isn't "session".
@@ -114,20 +116,26 @@ class Request:
         timeout_s = self.calls[0].timeout_s
         return None if timeout_s is None else max(0.0, self.started + timeout_s - time.monotonic())
 
+    def wait_s(self) -> float:
+        """What is left of a wait for changes."""
+        return max(0.0, self.started + float(self.calls[0].body.get("wait_ms", 0)) / 1000 - time.monotonic())
+
     @property
     def writes(self) -> bool:
         return self.calls[0].action in ("write", "erase", "drop", "activate", "abort", "rollback", "grow")
 
-    def message(self) -> Message:
+    def message(self, has_stand_in: bool) -> Message:
         first = self.calls[0]
         accept = ARROW if first.read_arrow else JSON
         method = _METHODS.get(first.action, "POST")
         content = b"" if method == "GET" else self._content()
         condition = first.revision and f'"{first.revision}"'
         changes, left_s = self.writes or first.needs_revision, self.left_s()
-        return Message(
-            method, self._path(), accept, content, condition, changes, None if left_s is None else max(left_s, 0.001)
-        )
+        timeout_s, wait_s = None if left_s is None else max(left_s, 0.001), self.wait_s()
+        # A silence and a probe leave half of the time to the next gateway.
+        patience_s = min(_PATIENCE_S, max(0.001, ((timeout_s or math.inf) - wait_s) / 4))
+        message = Message(method, self._path(), accept, content, condition, changes, timeout_s, wait_s)
+        return message._replace(patience_s=patience_s) if has_stand_in and not changes else message
 
     def _path(self) -> str:
         first = self.calls[0]
@@ -141,10 +149,11 @@ class Request:
         return f"/v1/{first.collection}/{quote(first.dataset, safe='')}{action}"
 
     def _content(self) -> bytes:
-        left_s, wait_ms = self.left_s(), self.calls[0].body.get("wait_ms", 0)
+        left_s, wait_ms = self.left_s(), round(self.wait_s() * 1000)
+        waiting = {"wait_ms": wait_ms} if "wait_ms" in self.calls[0].body else {}
         timeout_ms = None if left_s is None else max(1, int((left_s * 1000 - wait_ms) * _GATEWAYS_SHARE))
         bodies = [
-            _without_none(**call.body, session=token, timeout_ms=timeout_ms)
+            _without_none(**call.body | waiting, session=token, timeout_ms=timeout_ms)
             for call, token in zip(self.calls, self.tokens, strict=True)
         ]
         gets = [{"dataset": call.dataset, **body} for call, body in zip(self.calls, bodies, strict=True)]

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
-from contextlib import AsyncExitStack, ExitStack
+from contextlib import AsyncExitStack, ExitStack, suppress
 from typing import TYPE_CHECKING, Any
 
 import httpx
@@ -14,7 +15,7 @@ from ._credentials import Credentials
 from ._datasets import AsyncDataset, Dataset, Exchange, Read, change_group, gets, list_datasets
 from ._flight import Flight
 from ._gateways import Gateways
-from ._http import Address, AsyncConnections, Connections, Message, Response
+from ._http import Address, AsyncConnections, Connections, Message, NoAnswerError, Response, probe
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
 from ._owners import Owned, this_loop, this_process
 from ._types import Arrays, Batch, ReadOptions, Record
@@ -103,7 +104,7 @@ class Client:
             for attempt in self._gateways.attempts(exchange.request()):
                 _check_open(self._closed)
                 with attempt.flight() as flight, attempt:
-                    response = self._http.get().send(attempt.gateway.address, attempt.request.message(), flight)
+                    response = self._http.get().send(attempt.gateway.address, attempt.message(), flight)
                     return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
 
@@ -185,8 +186,7 @@ class AsyncClient:
                 _check_open(self._closed)
                 async with attempt.flight() as flight:
                     with attempt:
-                        message = attempt.request.message()
-                        response = await self._http.get().send(attempt.gateway.address, message, flight)
+                        response = await self._http.get().send(attempt.gateway.address, attempt.message(), flight)
                         return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
 
@@ -198,12 +198,42 @@ class _InLoop:
         self.connections = connections
         self._closer = _close_at_the_end(connections) if ends_with_loop else None
         self._armed = False
+        self._probes: dict[Address, asyncio.Task[None]] = {}
 
     async def send(self, address: Address, message: Message, flight: Flight) -> Response:
         if self._closer and not self._armed:
             self._armed = True
             await anext(self._closer)
-        return await self.connections.send(address, message, flight)
+        if not message.patience_s:
+            return await self.connections.send(address, message, flight)
+        read = asyncio.create_task(self.connections.send(address, message, flight))
+        try:
+            await self._wait_while_alive(read, address, message.patience_s)
+            return read.result()
+        finally:
+            if not read.done():
+                read.cancel()
+                await asyncio.wait([read])
+
+    async def _wait_while_alive(self, read: asyncio.Task[Response], address: Address, patience_s: float) -> None:
+        while not (await asyncio.wait([read], timeout=patience_s))[0]:
+            if address.has_answered_within(patience_s):
+                continue
+            began = time.monotonic()
+            if address not in self._probes:
+                self._probes[address] = asyncio.create_task(self._probe(address, patience_s))
+            if (await asyncio.wait([read], timeout=patience_s))[0]:
+                return
+            if address.answered < began:
+                raise NoAnswerError(TimeoutError("It is silent to a probe too"), maybe_sent=True)
+
+    async def _probe(self, address: Address, timeout_s: float) -> None:
+        """One serves all the reads that wait. Only an answer counts, so it has no failure to report."""
+        try:
+            with suppress(Exception):
+                await self.connections.send(address, probe(timeout_s), Flight(lambda: None))
+        finally:
+            del self._probes[address]
 
 
 async def _close_at_the_end(connections: AsyncConnections | AsyncHttpxConnections) -> AsyncGenerator[None, None]:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from ._calls import Document, Request
 from ._errors import OutcomeUnknownError, TarnError
 from ._flight import Flight
-from ._http import Address, NoAnswerError, Response
+from ._http import Address, Message, NoAnswerError, Response
 from ._types import Trace
 
 # These say nothing against the gateway's next answer.
@@ -25,7 +25,6 @@ class _Gateway:
     address: Address
     rest_s: float = 0.0
     rests_until: float = 0.0
-    answered: float = 0.0
     # When the first call began that was cancelled with no answer to anyone since.
     silent_since: float | None = None
 
@@ -41,15 +40,20 @@ class Attempt:
     gateway: _Gateway
     request: Request
     failures: list[TarnError]
+    # Whether a gateway that isn't resting has yet to be asked.
+    has_stand_in: bool
     started: float = field(default_factory=lambda: time.monotonic())
     answered: bool = False
+
+    def message(self) -> Message:
+        return self.request.message(self.has_stand_in)
 
     def flight(self) -> Flight:
         return Flight(on_interruption=self._count_silence)
 
     def read(self, response: Response) -> list[Document]:
         self.answered = True
-        self.gateway.answered, self.gateway.silent_since = time.monotonic(), None
+        self.gateway.silent_since = None
         trace = None
         try:
             if replies := self.request.replies(response):
@@ -91,7 +95,7 @@ class Attempt:
         """Callers whose deadlines are shorter than the client's timeout would never see a frozen gateway fail."""
         gateway = self.gateway
         if gateway.silent_since is None:
-            gateway.silent_since = max(self.started, gateway.answered)
+            gateway.silent_since = max(self.started, gateway.address.answered)
         if time.monotonic() - gateway.silent_since >= _SILENCE_S:
             gateway.rest(self._rest_s())
 
@@ -118,11 +122,13 @@ class Gateways:
         """Raises the first failure once all have failed."""
         now = time.monotonic()
         failures: list[TarnError] = []
-        for gateway in sorted(self._all, key=lambda gateway: gateway.rests_until > now):
+        line = sorted(self._all, key=lambda gateway: gateway.rests_until > now)
+        for place, gateway in enumerate(line, 1):
             if failures and request.left_s() == 0:
                 break
             gateway.rest(gateway.rest_s)
-            yield from _attempts_at(Attempt(gateway, request, failures))
+            has_stand_in = any(later.rests_until <= now for later in line[place:])
+            yield from _attempts_at(Attempt(gateway, request, failures, has_stand_in))
         raise failures[0]
 
 

@@ -5,13 +5,15 @@ from __future__ import annotations
 import asyncio
 import base64
 import functools
+import math
 import select
 import socket
 import ssl
 import threading
 import time
 from collections import defaultdict, deque
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from typing import Generic, NamedTuple, TypeVar, cast
 from urllib.parse import unquote, urlsplit
 
@@ -33,6 +35,7 @@ _PROMPT_S = 0.25
 _SLOW_LINK_KEPT_S = 600.0
 _READ_BYTES = 256 << 10
 _ASYNC_CONNECTIONS = 100
+_PROBED_PATH = "/icon.svg"
 
 
 @functools.cache
@@ -61,6 +64,8 @@ class Address:
         self.has_refused_a_deadline = False
         # How long a change may be on its way while the link is slow, and the monotonic time until which that holds.
         self._slow_link = _PROMPT_S, 0.0
+        # By the monotonic clock, to anyone.
+        self.answered = 0.0
 
     def _transit_s(self) -> float:
         transit_s, until = self._slow_link
@@ -71,7 +76,11 @@ class Address:
         transit_s = max(self._transit_s(), 2 * took_s, _PROMPT_S * 2**refusals)
         self._slow_link = transit_s, time.monotonic() + _SLOW_LINK_KEPT_S
 
+    def has_answered_within(self, seconds: float) -> bool:
+        return time.monotonic() - self.answered <= seconds
+
     def hear_time(self, time_ms: str, setting: str) -> None:
+        self.answered = time.monotonic()
         with suppress(ValueError):
             self._heard = int(time_ms), setting, time.monotonic()
 
@@ -105,6 +114,15 @@ class Message(NamedTuple):
     changes: bool = False
     # What is left of a read's own timeout.
     timeout_s: float | None = None
+    # How much of that the gateway may spend in waiting for a change.
+    wait_s: float = 0
+    # If another gateway could answer: after so long a silence this one is probed, and the probe has as long.
+    patience_s: float | None = None
+
+
+def probe(timeout_s: float) -> Message:
+    """Any answer shows that a gateway is only slow. This one needs no login and no cluster."""
+    return Message("GET", _PROBED_PATH, "*/*", b"", timeout_s=timeout_s)
 
 
 class Response(NamedTuple):
@@ -176,23 +194,35 @@ class _Socket:
         self.tls = connected.context if isinstance(connected, ssl.SSLSocket) else None
         self._buffer = memoryview(bytearray(_READ_BYTES))
 
-    def exchange(self, request: bytes, answer: _Answer, timeout_s: float) -> Response:
+    def send(self, request: bytes, timeout_s: float) -> None:
         if self._socket.gettimeout() != timeout_s:
             self._socket.settimeout(timeout_s)
         # A gateway may refuse a request before it has read it all, and says why.
         with suppress(ConnectionError):
             self._socket.sendall(request)
-        return self._receive(answer)
+
+    def receive_while(self, is_alive: Callable[[], bool], answer: _Answer, patience_s: float) -> Response:
+        """Asks after each silence of that length whether to wait on."""
+        end = time.monotonic() + (self._socket.gettimeout() or 0)
+        while (left_s := end - time.monotonic()) > 0:
+            self._socket.settimeout(min(patience_s, left_s))
+            with suppress(TimeoutError):
+                return self.receive(answer)
+            if end - time.monotonic() > patience_s and not is_alive():
+                break
+        # The answer may have come meanwhile.
+        self._socket.settimeout(0.001)
+        return self.receive(answer)
 
     def resume(self, answer: _Answer, timeout_s: float) -> Response:
         """After an interruption. The connection is of no more use."""
         self._socket.settimeout(timeout_s)
         try:
-            return self._receive(answer)
+            return self.receive(answer)
         finally:
             answer.keep_alive = False
 
-    def _receive(self, answer: _Answer) -> Response:
+    def receive(self, answer: _Answer) -> Response:
         while not (response := answer.feed(self._buffer[: self._socket.recv_into(self._buffer)])):
             pass
         return response
@@ -333,10 +363,16 @@ class Connections(_Pool[_Socket]):
 
     def send(self, address: Address, message: Message, flight: Flight) -> Response:
         request, answer = self._encode(address, self._login(address), message, flight), _Answer(address)
-        connection = self._take(address) or self._connect(address, min(CONNECT_S, message.timeout_s or CONNECT_S))
+        timeout_s, patience_s = message.timeout_s or self._timeout_s, message.patience_s
+        connect_s = (message.timeout_s or math.inf) / (2 if patience_s else 1)
+        connection = self._take(address) or self._connect(address, min(CONNECT_S, connect_s))
         try:
             flight.depart()
-            response = connection.exchange(request, answer, message.timeout_s or self._timeout_s)
+            connection.send(request, timeout_s)
+            if patience_s:
+                response = connection.receive_while(lambda: self._is_alive(address, patience_s), answer, patience_s)
+            else:
+                response = connection.receive(answer)
             flight.hear(*response)
             return response
         except OSError as error:
@@ -353,6 +389,13 @@ class Connections(_Pool[_Socket]):
     def close(self) -> None:
         self._close()
 
+    def _is_alive(self, address: Address, patience_s: float) -> bool:
+        began = time.monotonic()
+        if not address.has_answered_within(patience_s):
+            with suppress(NoAnswerError):
+                self.send(address, probe(patience_s), Flight(lambda: None))
+        return address.answered >= began - patience_s
+
     def _connect(self, address: Address, timeout_s: float) -> _Socket:
         try:
             connected = socket.create_connection((address.host, address.port), timeout_s)
@@ -365,7 +408,7 @@ class Connections(_Pool[_Socket]):
 
 
 class AsyncConnections(_Pool[_Stream]):
-    """Tasks beyond a gateway's share of connections wait for one."""
+    """Tasks beyond a gateway's share of connections wait for one. A wait for changes and a probe need no share."""
 
     def __init__(self, credentials: Credentials | None, timeout_s: float) -> None:
         super().__init__(credentials, timeout_s)
@@ -382,7 +425,7 @@ class AsyncConnections(_Pool[_Stream]):
     async def _send(self, address: Address, message: Message, flight: Flight) -> Response:
         login, answer = self._login(address), _Answer(address)
         deadline = time.monotonic() + self._timeout_s
-        async with self._places[address]:
+        async with nullcontext() if message.wait_s or message.path == _PROBED_PATH else self._places[address]:
             if time.monotonic() >= deadline:
                 raise NoAnswerError(TimeoutError("No connection came free"), maybe_sent=False)
             connection = self._take(address) or await self._connect(address)

@@ -51,6 +51,9 @@ class HttpxConnections:
             if event.endswith(_SENDING):
                 _renew_deadline(details["request"].headers, address, message, self.http.timeout, flight)
 
+        if message.patience_s and message.timeout_s:
+            # A blocking httpx call can't stop for a probe, so it leaves half of its time to the next gateway.
+            message = message._replace(timeout_s=(message.timeout_s + message.wait_s) / 2)
         arguments = _arguments(address, message, self.http.timeout, flight)
         with _failures(flight):
             flight.depart()
