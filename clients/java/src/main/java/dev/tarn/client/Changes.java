@@ -5,6 +5,8 @@ import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.States;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.DoubleFunction;
 import java.util.function.Supplier;
 
 /**
@@ -19,6 +21,7 @@ public final class Changes {
     private final boolean more;
     private final long lagMs;
     private final long sizeBytes;
+    private final DoubleFunction<Optional<String>> smaller;
 
     @Internal
     public Changes(
@@ -28,7 +31,9 @@ public final class Changes {
             long sizeBytes,
             String next,
             boolean more,
-            long lagMs) {
+            long lagMs,
+            DoubleFunction<Optional<String>> smaller) {
+        this.smaller = smaller;
         this.dataset = dataset;
         this.reset = reset;
         this.next = next;
@@ -68,6 +73,16 @@ public final class Changes {
     /** As a read's, for all that the consumer has once it has applied this. It is unknown while there is {@link #more}. */
     public long lagMs() {
         return lagMs;
+    }
+
+    /**
+     * A token that asks again for less, in place of this answer. Empty if there is no smaller answer.
+     *
+     * @param share of the rows that fitted, from 0 to 1
+     */
+    @Internal
+    public Optional<String> smaller(double share) {
+        return smaller.apply(share);
     }
 
     /** About what the rows take in memory. */

@@ -104,6 +104,7 @@ public final class RawDataset {
     }
 
     public void write(List<Write> writes) {
+        writer.requireMayBlock();
         await(writeAsync(writes)).requireSaved();
     }
 

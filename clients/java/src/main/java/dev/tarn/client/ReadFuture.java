@@ -24,7 +24,7 @@ public final class ReadFuture<T> extends CompletableFuture<T> {
     public static TarnException waitRefused() {
         return new TarnException(
                 ErrorCode.INVALID,
-                "Can't wait for a read in what is chained to another read, which runs on the client's network thread."
+                "Can't wait for a read or a write in what is chained to another call, which runs on the client's network thread."
                         + " Chain its Async form with thenCompose, or wait on a thread of your own");
     }
 

@@ -237,6 +237,7 @@ public final class RecordDataset {
     }
 
     public void write(List<RecordWrite> writes) {
+        writer.requireMayBlock();
         await(writeAsync(writes)).requireSaved();
     }
 

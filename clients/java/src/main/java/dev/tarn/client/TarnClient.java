@@ -83,7 +83,7 @@ public final class TarnClient implements AutoCloseable {
         writer = new Writer(
                 loop, this.log, control, commands, new Handover(loop, transport, this.log, router, lifetime), lifetime);
         counter = new WriteCounter(loop, transport, control, region, commands::newId);
-        changePages = new PageSource(loop, transport, region);
+        changePages = new PageSource(loop, transport, router, (int) seed);
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {
@@ -268,7 +268,7 @@ public final class TarnClient implements AutoCloseable {
     }
 
     public CompletableFuture<Changes> changesAsync(String dataset, ChangeOptions options) {
-        CompletableFuture<Changes> result = lifetime.bound(new CompletableFuture<>());
+        CompletableFuture<Changes> result = lifetime.bound(new ReadFuture<>(loop::isCurrent));
         try {
             new ChangeCall(loop, control, changePages, dataset, options, result).start();
         } catch (TarnException e) {

@@ -7,10 +7,17 @@ import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.ChangedRow;
 import dev.tarn.client.Changes;
 import dev.tarn.client.ReadOptions;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Quota;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ChangeSizes;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskWriter;
@@ -26,10 +33,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a consumer of changes is spared, and snapshots that are too long for {@link RankingSchedulesTest}'s few keys. */
 class ChangesTest {
@@ -230,6 +242,68 @@ class ChangesTest {
 
             for (int call = 0; call < 4; call++) {
                 assertThat(copy.step().lagMs()).isGreaterThan(7_000);
+            }
+        });
+    }
+
+    /** H1930. */
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 1_500})
+    void aCallGoesAbroadWhenItsRegionsServersFallSilent(int timeoutMs) {
+        Quiet.play(quiet -> {
+            quiet.put(1, 1);
+            Copy copy = new Copy(quiet).catchUp();
+            quiet.world.servers("east").forEach(server -> server.process().pause());
+            long pausedMs = quiet.world.scheduler.nowMs();
+
+            for (int call = 0; call < 4; call++) {
+                ChangeOptions options = ChangeOptions.after(copy.token).withTimeout(Duration.ofMillis(timeoutMs));
+                assertThat(quiet.await(quiet.client.tarn().changesAsync(Rows.DATASET, options))
+                                .more())
+                        .isFalse();
+            }
+
+            assertThat(quiet.world.scheduler.nowMs() - pausedMs).isLessThan(3_000);
+        });
+    }
+
+    /** H1916. */
+    @Test
+    void aCrowdAsksForNoMorePagesThanItsClientHasRoomFor() {
+        int mostPages = (int) (Runtime.getRuntime().maxMemory() / 8 / ChangeSizes.PAGE_BYTES);
+        Quiet.play(quiet -> {
+            load(quiet, PushOptions.DEFAULT, 0, 2, 1);
+            SimProcess process = quiet.client.process();
+            Transport network = quiet.world.network.transport(process);
+            AtomicInteger asked = new AtomicInteger();
+            AtomicInteger mostAsked = new AtomicInteger();
+            Transport counting = new Transport() {
+                @Override
+                public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+                    int pages = call.hasReadChanges() ? 1 : 0;
+                    mostAsked.accumulateAndGet(asked.addAndGet(pages), Math::max);
+                    return network.call(address, call, timeoutMs).whenComplete((_, _) -> asked.addAndGet(-pages));
+                }
+
+                @Override
+                public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+                    return network.get(address, request, timeoutMs);
+                }
+            };
+            TarnClient known = quiet.client.tarn();
+            try (TarnClient client =
+                    TarnClient.start(known.cluster(), "east", process, counting, known.log(), quiet.world.random)) {
+                List<CompletableFuture<Changes>> crowd = Stream.generate(() -> client.changesAsync(
+                                Rows.DATASET, ChangeOptions.SNAPSHOT.withTimeout(Duration.ofSeconds(100))))
+                        .limit(mostPages + 10)
+                        .toList();
+                // A caller that leaves must give its room back.
+                quiet.runFor(5);
+                crowd.subList(0, mostPages / 2).forEach(call -> call.cancel(false));
+
+                assertThat(crowd.subList(mostPages / 2, crowd.size()))
+                        .allMatch(call -> quiet.await(call).rows().size() == 2);
+                assertThat(mostAsked.get()).isBetween(2, mostPages);
             }
         });
     }

@@ -96,7 +96,11 @@ class ErasedChangesTest {
             quiet.servers().forEach(server -> server.process().setSlowestJobMs(100));
             var growth = quiet.admin().grow(NAME, 2, Duration.ofMinutes(5));
             runUntil(() -> hasPush(push -> push.getRewrites() != 0 && push.getCarriesErasures()));
-            runUntil(() -> !step().more());
+            // A replica that lags says no more either, so the lag must show that the consumer has passed the rewrite's
+            // position.
+            long carriedMs = quiet.world.scheduler.nowMs();
+            runUntil(() -> step().lagMs() <= quiet.world.scheduler.nowMs() - carriedMs);
+            assertThat(Rewrites.running(dataset())).isPresent();
             // Member 38 again, whose entry in the stream then lies past the rewrite's position.
             erase(0, 39);
             runUntil(() -> growth.isDone() && hasPush(push -> push.getStoredAs() != 0));
@@ -126,6 +130,23 @@ class ErasedChangesTest {
             assertThat(resets).isOne();
             token = null;
             assertThat(catchUp()).as("a snapshot of the rewritten layers").hasSize(5);
+        });
+    }
+
+    /** H1945. A rewrite copies the ledger into the stream, as a checkpoint does. */
+    @Test
+    void aCopyOfAnErasureThatWasToldResetsNobody() {
+        play(DatasetSpec.newBuilder().setPurgeMs(60_000), () -> {
+            load(PushOptions.DEFAULT, 3, 3);
+            catchUp();
+            erase(0, 1);
+            catchUp();
+            assertThat(hasPush(push -> push.getRewrites() != 0)).isFalse();
+
+            runUntil(() -> hasPush(push -> push.getStoredAs() != 0));
+
+            assertThat(catchUp().values()).containsOnly(1, 2).hasSize(6);
+            assertThat(resets).isOne();
         });
     }
 

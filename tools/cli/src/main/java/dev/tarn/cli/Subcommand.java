@@ -1,5 +1,7 @@
 package dev.tarn.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
 import dev.tarn.client.TarnClient;
@@ -9,10 +11,14 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.runtime.NativeLibraries;
+import dev.tarn.records.Json;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import org.apache.commons.io.output.CloseShieldWriter;
+import org.apache.commons.io.output.WriterOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -96,6 +102,17 @@ public abstract class Subcommand implements Callable<Integer> {
     protected final void print(String document) {
         spec.commandLine().getOut().println(document);
         Output.requireWritten(spec.commandLine().getOut());
+    }
+
+    /** Prints a line of JSON as it is made, since that may be far larger than its source. Throws if it can't be written. */
+    protected final void print(Json.Content document) throws IOException {
+        Json.write(
+                document,
+                WriterOutputStream.builder()
+                        .setWriter(CloseShieldWriter.wrap(spec.commandLine().getOut()))
+                        .setCharset(UTF_8)
+                        .get());
+        print("");
     }
 
     /** Progress and remarks, on standard error. */

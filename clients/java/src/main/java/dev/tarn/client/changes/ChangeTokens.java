@@ -93,9 +93,11 @@ final class ChangeTokens {
                 token.clone().clearLayers().addAllLayers(token.getLayersList().subList(done, token.getLayersCount()));
         shortened.setSnapshotLayers(Math.max(0, token.getSnapshotLayers() - done));
         shortened.getCursorsBuilderList().forEach(cursor -> cursor.setLayersDone(cursor.getLayersDone() - done));
-        return Base64.getUrlEncoder()
-                .withoutPadding()
-                .encodeToString(checksummed(shortened.build().toByteArray()));
+        return spell(shortened.build());
+    }
+
+    static String spell(ChangeToken token) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(checksummed(token.toByteArray()));
     }
 
     /** Whether this state of the dataset has all that the token was made from. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.Lifetime;
+import dev.tarn.client.ReadFuture;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
@@ -203,6 +204,13 @@ public final class Writer {
     public void mend() {
         loop.execute(gatherer::flushAll);
         queue.mend();
+    }
+
+    /** Throws INVALID on the thread that a write needs, which could only wait for it for ever. */
+    public void requireMayBlock() {
+        if (loop.isCurrent()) {
+            throw ReadFuture.waitRefused();
+        }
     }
 
     public void close() {

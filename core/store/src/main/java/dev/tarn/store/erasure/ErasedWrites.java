@@ -40,7 +40,9 @@ public final class ErasedWrites {
             int partition = ErasedKeys.partition(print, dataset.getSpec().getPartitions());
             noteEarlierWrites(print, offset, dataset.getLedger().getDeletedBelowOrDefault(partition, 0));
         }
-        StreamErasures.add(chunk, print, offset);
+        // Only a prefix's erasure costs a consumer more than its id.
+        long earlier = stored.placement().columns() > 0 ? stored.find(print.getScreen(), print.getDigest()) : -1;
+        StreamErasures.add(chunk, print, offset, earlier);
         added.put(print.getScreen(), print.getDigest());
     }
 

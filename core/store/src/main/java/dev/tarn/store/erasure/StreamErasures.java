@@ -1,5 +1,8 @@
 package dev.tarn.store.erasure;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.KeyPrint;
@@ -13,18 +16,39 @@ import dev.tarn.store.stream.StreamEntry;
 import dev.tarn.store.stream.StreamEntry.Kind;
 import dev.tarn.store.stream.StreamStore;
 import dev.tarn.store.stream.StreamTable;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * The erasures in a stream store, which count whatever a version's cut is. They are found from the index alone, so no read waits
- * for the disk. Each is two entries under its screen: one with the qualifier 0, and one with its digest.
+ * for the disk. Each is two entries under its screen: one with the qualifier 0, and one with its digest. The first may
+ * also say where the same erasure lay before, since a consumer of changes that has passed that offset needs no second telling.
  */
 public record StreamErasures(StreamStore store, KeyPlacement placement) implements ErasedKeys.Index {
-    public static void add(StreamChunkBuilder chunk, KeyPrint print, long offset) {
+    private static final int REPEAT_BYTES = 3 * Long.BYTES;
+
+    /** @param earlier an offset at which the stream has had the same erasure, or -1 */
+    static void add(StreamChunkBuilder chunk, KeyPrint print, long offset, long earlier) {
         ByteString key = ByteString.copyFrom(Longs.toByteArray(print.getScreen()));
+        ByteString repeat = earlier < 0
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(Bytes.concat(Longs.toByteArray(print.getDigest()), Longs.toByteArray(earlier)));
         chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(print.getDigest(), ByteString.EMPTY));
-        chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, ByteString.EMPTY));
+        chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, repeat));
+    }
+
+    /** For those of the entries' erasures that are known to be repeats: the offset of the one before, by the erasure's offset and digest. */
+    public static Table<Long, Long, Long> repeats(List<StreamEntry> entries) {
+        Table<Long, Long, Long> earlier = HashBasedTable.create();
+        for (StreamEntry entry : entries) {
+            if (entry.kind() == Kind.ERASURE && entry.value().length == REPEAT_BYTES) {
+                ByteBuffer repeat = StoredWrites.afterNumber(entry).asReadOnlyByteBuffer();
+                earlier.put(entry.offset(), repeat.getLong(), repeat.getLong());
+            }
+        }
+        return earlier;
     }
 
     /** Whether an entry of the kind ERASURE is one, and not a note of a {@linkplain WriteNotes later write}. */

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Changes;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.GatewayFixture;
 import dev.tarn.records.Json;
@@ -14,6 +16,7 @@ import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -137,6 +141,80 @@ class ChangesIT {
                         .allMatch(row -> row.valueBytes().length == 1 << 20);
                 changes.rows().forEach(row -> ids.add(row.id()));
                 options = ChangeOptions.after(changes.next());
+            }
+        }
+    }
+
+    /** H1920. A stored byte of an item becomes 1 KB of JSON. */
+    @Test
+    void rowsThatAreFarLargerAsJsonComeInSmallerAnswers() {
+        String name = "followed-sparse";
+        tarn.send("PUT", "east", name, """
+                        {'key': ['id'], 'partitions': 2, 'schema': {'type': 'record', 'name': 'R', 'fields': [
+                          {'name': 'id', 'type': 'long'},
+                          {'name': 'items', 'type': {'type': 'array', 'items': {'type': 'record', 'name': 'I', 'fields': [
+                            {'name': '%s', 'type': ['null', 'int'], 'default': null}]}}}]}}""".formatted("n".repeat(1_000))).ok();
+        int rows = 300;
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Session session = new Session();
+            // The last row is too large for any reply.
+            List<RecordWrite> writes = LongStream.rangeClosed(0, rows)
+                    .mapToObj(id -> RecordWrite.put(
+                            id, Map.of("items", Collections.nCopies(id < rows ? 1_000 : 300_000, Map.of()))))
+                    .toList();
+            client.records(name).writeAsync(writes, session).join().requireSaved();
+        }
+
+        Map<Integer, String> told = new HashMap<>();
+        for (String from = ""; told.size() <= rows; ) {
+            JsonNode answer = tarn.post("east", name + "/changes", "{" + from + "'wait_ms':30000}")
+                    .ok();
+            assertThat(answer.get("rows").size()).isLessThan(20);
+            for (JsonNode row : answer.get("rows")) {
+                told.put(
+                        row.get("key").asInt(),
+                        row.path("error").asText() + row.at("/value/items").size());
+            }
+            from = "'from':'" + answer.get("next").asText() + "',";
+        }
+
+        assertThat(told.remove(rows)).isEqualTo("TOO_LARGE0");
+        assertThat(told.values()).containsOnly("1000");
+    }
+
+    @Test
+    void rowsThatNeedMoreThanAPagesUsualRoomAllArrive() {
+        String name = "followed-large";
+        tarn.createBytes(name);
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Map<Byte, Integer> lengths = Map.of((byte) 0, 1, (byte) 1, 3 << 20, (byte) 2, 9 << 20, (byte) 3, 2);
+            lengths.forEach((key, length) -> client.raw(name).put(new byte[] {key}, new byte[length]));
+            Map<Byte, Integer> told = new HashMap<>();
+            for (ChangeOptions options = ChangeOptions.SNAPSHOT; told.size() < lengths.size(); ) {
+                Changes changes = client.changes(name, options.withWait(Duration.ofSeconds(30)));
+                changes.rows().forEach(row -> told.put(row.keyBytes()[0], row.valueBytes().length));
+                options = ChangeOptions.after(changes.next());
+            }
+            assertThat(told).isEqualTo(lengths);
+        }
+    }
+
+    @Test
+    void aBlockingCallInAnAnswersCallbackIsRefused() {
+        String name = "followed-chained";
+        tarn.createBytes(name);
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            ChangeOptions idle = ChangeOptions.after(
+                            client.changes(name, ChangeOptions.SNAPSHOT).next())
+                    .withWait(Duration.ofSeconds(2));
+            List<Runnable> blocking = List.of(
+                    () -> client.changes(name, idle), () -> client.raw(name).put(new byte[1], new byte[1]));
+
+            for (Runnable call : blocking) {
+                assertThat(client.changesAsync(name, idle).thenRun(call))
+                        .failsWithin(Duration.ofMinutes(1))
+                        .withThrowableThat()
+                        .withMessageContaining("Can't wait for");
             }
         }
     }

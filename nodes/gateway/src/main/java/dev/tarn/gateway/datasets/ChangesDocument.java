@@ -7,16 +7,24 @@ import dev.tarn.client.Changes;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.records.Json;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /** An answer with changes, as HTTP sends it and the command line prints it. */
 public record ChangesDocument(Changes changes, boolean quotesLongs) implements Json.Content {
     @Override
     public void writeTo(JsonGenerator json) throws IOException {
+        writeTo(json, _ -> true);
+    }
+
+    /** @param fits is asked before each row, by its index. A row that doesn't fit is sent as too large */
+    public void writeTo(JsonGenerator json, IntPredicate fits) throws IOException {
         json.writeStartObject();
         json.writeBooleanField("reset", changes.reset());
         json.writeArrayFieldStart("rows");
-        for (ChangedRow row : changes.rows()) {
-            write(row, json);
+        List<ChangedRow> rows = changes.rows();
+        for (int i = 0; i < rows.size(); i++) {
+            write(rows.get(i), !fits.test(i) || rows.get(i).isTooLarge(), json);
         }
         json.writeEndArray();
         json.writeStringField("next", changes.next());
@@ -26,7 +34,7 @@ public record ChangesDocument(Changes changes, boolean quotesLongs) implements J
         json.writeEndObject();
     }
 
-    private void write(ChangedRow row, JsonGenerator json) throws IOException {
+    private void write(ChangedRow row, boolean tooLarge, JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeStringField("id", row.id());
         JsonNode key = row.key();
@@ -43,10 +51,10 @@ public record ChangesDocument(Changes changes, boolean quotesLongs) implements J
             }
         }
         // A consumer that doesn't expect such a row drops it, which is better than keeping an old value.
-        if (row.isTooLarge()) {
+        if (tooLarge) {
             json.writeStringField("error", ErrorCode.TOO_LARGE.name());
         }
-        byte[] value = row.isTooLarge() ? null : row.valueBytes();
+        byte[] value = tooLarge ? null : row.valueBytes();
         json.writeFieldName("value");
         if (value == null) {
             json.writeNull();

@@ -13,7 +13,6 @@ import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Inputs;
 import dev.tarn.gateway.connection.ReplyRoom;
 import dev.tarn.gateway.connection.WriteEncodings;
-import dev.tarn.gateway.datasets.ChangesDocument;
 import dev.tarn.gateway.datasets.Datasets;
 import dev.tarn.gateway.datasets.GetDocument;
 import dev.tarn.protocol.Limits;
@@ -49,7 +48,7 @@ public record HttpCalls(Datasets datasets) {
         return traced(options, prepareList(dataset, body).apply(options));
     }
 
-    CompletableFuture<ChangesDocument> changes(String dataset, JsonNode json) {
+    ChangesCall changes(String dataset, JsonNode json) {
         JsonObject body = new JsonObject(json, "from", "part", "wait_ms", "timeout_ms", "longs");
         ChangeOptions options = ChangeOptions.after(body.textOrNull("from"));
         if (body.has("part")) {
@@ -66,8 +65,7 @@ public record HttpCalls(Datasets datasets) {
         if (body.has("timeout_ms")) {
             options = options.withTimeout(Duration.ofMillis(body.count("timeout_ms")));
         }
-        boolean quotesLongs = quotesLongs(body);
-        return datasets.changes(dataset, options).thenApply(changes -> new ChangesDocument(changes, quotesLongs));
+        return new ChangesCall(datasets, dataset, options, quotesLongs(body));
     }
 
     /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */

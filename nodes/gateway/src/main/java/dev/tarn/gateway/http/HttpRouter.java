@@ -243,7 +243,7 @@ final class HttpRouter {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "list" ->
                 read(() -> calls.list(dataset, body), rows -> arrow ? arrow(List.of(rows)) : Content.json(rows));
-            case "changes" -> read(() -> calls.changes(dataset, body), Content::json);
+            case "changes" -> follow(calls.changes(dataset, body));
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "erase" -> change(new ErasureCalls(catalog, caller).erase(dataset, body));
@@ -269,6 +269,15 @@ final class HttpRouter {
 
     private <T> CompletableFuture<HttpReply> read(Supplier<CompletableFuture<T>> fetch, Function<T, Content> content) {
         return room.run(0, () -> fetch.get().thenApplyAsync(result -> encode(content.apply(result)), room.encoder()));
+    }
+
+    private CompletableFuture<HttpReply> follow(ChangesCall call) {
+        return read(call::fetch, changes -> new Content(HttpReply.JSON, out -> call.write(changes, out)))
+                .exceptionallyComposeAsync(
+                        thrown -> TarnException.from(thrown) instanceof ChangesCall.Cut
+                                ? follow(call)
+                                : CompletableFuture.failedFuture(thrown),
+                        channel.eventLoop());
     }
 
     /** Answers a GET of something in the catalog. */

@@ -1,5 +1,6 @@
 package dev.tarn.server.rows;
 
+import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
 import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.Dataset;
@@ -132,13 +133,15 @@ public final class ChangedKeys {
             noteGap(cursor, chunk.end().completeAt());
             long end = Math.min(chunk.to(), state.position());
             long last = cursor.getPosition();
-            for (StreamEntry entry : chunk.entries(CHANGES)) {
+            List<StreamEntry> entries = chunk.entries(CHANGES);
+            Table<Long, Long, Long> repeats = StreamErasures.repeats(entries);
+            for (StreamEntry entry : entries) {
                 if (entry.offset() >= end || (entry.offset() > last && out.isFull())) {
                     end = Math.min(end, entry.offset());
                     break;
                 }
                 last = entry.offset();
-                if (!propose(entry, cursor, out)) {
+                if (!propose(entry, repeats, cursor, out)) {
                     return false;
                 }
             }
@@ -160,7 +163,8 @@ public final class ChangedKeys {
         }
     }
 
-    private boolean propose(StreamEntry entry, ChangeCursor.Builder cursor, Proposals out) {
+    private boolean propose(
+            StreamEntry entry, Table<Long, Long, Long> repeats, ChangeCursor.Builder cursor, Proposals out) {
         if (entry.kind() != Kind.ERASURE) {
             // Else a later put or delete proposes it, before the consumer is said to have caught up.
             long last = layers.stream().offsetOf(entry.key());
@@ -178,6 +182,11 @@ public final class ChangedKeys {
                 .setScreen(Longs.fromByteArray(entry.key()))
                 .setDigest(StoredWrites.number(entry));
         boolean mayRepeatDropped = entry.offset() < cursor.getGap().getUntil();
+        Long earlier = repeats.get(entry.offset(), print.getDigest());
+        if (earlier != null && (!mayRepeatDropped || earlier < cursor.getGap().getFrom())) {
+            out.addRepeatedErasure(print.build());
+            return true;
+        }
         return out.addErasure(print.build(), mayRepeatDropped ? cursor.getGap().getFrom() : entry.offset());
     }
 

@@ -41,6 +41,9 @@ public abstract class Proposals {
      */
     protected abstract boolean addErasure(KeyPrint print, long offset);
 
+    /** For an erasure that the consumer has been through before, or that is older than its rows. */
+    protected void addRepeatedErasure(KeyPrint print) {}
+
     protected abstract boolean isFull();
 
     /** Of the files that the keys came from. */

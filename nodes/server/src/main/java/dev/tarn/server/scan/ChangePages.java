@@ -4,6 +4,7 @@ import dev.tarn.proto.ChangeCursor;
 import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ReadChanges;
+import dev.tarn.protocol.ChangeSizes;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -21,7 +22,6 @@ import java.util.stream.LongStream;
 
 /** Answers the consumers of changes, under the budget for pushes, and keeps nothing of them. Call it on the loop alone. */
 public final class ChangePages {
-    private static final int PAGE_BYTES = 512 << 10;
     private static final long CATCH_UP_MS = 500;
     private static final long PATIENCE_MS = 2_000;
 
@@ -70,7 +70,7 @@ public final class ChangePages {
         if (quotas.cutoff(dataset, resources.loop()) > 0) {
             throw new TarnException(ErrorCode.OVERLOADED, "The consumers of changes are over the dataset's read quota");
         }
-        int pageBytes = Math.min(PAGE_BYTES, resources.sizes().bulkChunk());
+        int pageBytes = Math.min(ChangeSizes.PAGE_BYTES, resources.sizes().bulkChunk());
         Supplier<CompletableFuture<ChangedRows.Filled>> job = () -> {
             try {
                 return CompletableFuture.completedFuture(

@@ -7,6 +7,7 @@ import dev.tarn.proto.ChangePage;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.ReadChanges;
+import dev.tarn.protocol.ChangeSizes;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
@@ -84,7 +85,11 @@ final class ChangedRows extends Proposals {
                             page.setCursor(cursor.toBuilder().setFloor(reached > cursor.getPosition() ? reached : 0));
                         },
                         page::clearRows);
-        return new Filled(page.setRowBytes(bytes).build(), Math.max(bytes, bytesRead()));
+        long needed = ChangeSizes.heapBytes(page.setRowBytes(page.getRowsCount() > 0 ? bytes : 0));
+        if (call.hasRoomBytes() && needed > call.getRoomBytes()) {
+            page.clearRows().clearRowBytes().clearCursor().setNeededBytes(needed);
+        }
+        return new Filled(page.build(), Math.max(bytes, bytesRead()));
     }
 
     /**
@@ -103,7 +108,7 @@ final class ChangedRows extends Proposals {
 
     @Override
     protected boolean isFull() {
-        return bytes >= pageBytes;
+        return bytes >= pageBytes || (call.getPageBytes() > 0 && bytes >= call.getPageBytes());
     }
 
     private boolean isWanted(long placingHash) {
@@ -152,6 +157,13 @@ final class ChangedRows extends Proposals {
         }
         add(ChangePage.Row.newBuilder().setErased(print).build());
         return placement.columns() == 0 || (layersHaveKeysOf(offset) && addKeysOfPrefix(print.getScreen()));
+    }
+
+    @Override
+    protected void addRepeatedErasure(KeyPrint print) {
+        if (isWanted(print.getScreen())) {
+            add(ChangePage.Row.newBuilder().setErased(print).build());
+        }
     }
 
     /** Whether every layer that may be served is proven to have the keys that this erasure hides. */

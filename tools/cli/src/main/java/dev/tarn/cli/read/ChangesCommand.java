@@ -1,13 +1,11 @@
 package dev.tarn.cli.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.ChangeOptions;
 import dev.tarn.client.Changes;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.datasets.ChangesDocument;
-import dev.tarn.records.Json;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,13 +39,13 @@ public final class ChangesCommand extends Subcommand {
     boolean all;
 
     @Override
-    protected void run() {
+    protected void run() throws IOException {
         ChangeOptions options = checkUsage(this::options);
         try (TarnClient client = connect()) {
             Changes changes;
             do {
                 changes = client.changes(name, options);
-                print(new String(Json.write(new ChangesDocument(changes, false)), UTF_8));
+                print(new ChangesDocument(changes, false));
                 options = ChangeOptions.after(changes.next());
             } while (all && changes.more());
         }
