@@ -43,6 +43,26 @@ The code says "changes" and "consumer", since a feed is a loader there.
 - **No canaries.** A token must work in any region, and an aborted canary would cost two snapshots.
 - **A quota of their own.** Had consumers shared the gets' debt, a snapshot would have kept it at the point where gets are refused.
 
+## Room for pages, and the size of an answer
+
+Release 0.6.0 asked for eight pages at once and counted them only when the answer was complete, and it sized an answer by stored bytes alone. That
+ended a gateway (H1916), and stopped consumers of sparse rows (H1920). Now a call takes a page's room from `PageRoom` before it asks, and tells the
+server how much it took. The server sends no page that is larger, and says what it would need.
+
+| Option | Why it lost |
+|---|---|
+| Take the room from the gateway's budget for replies | A page may queue for 2 s at a server, so a crowd of consumers would keep large gets waiting. Java programs would have no bound |
+| Gets' `FlowWindow` | It admits by a guess and has no way to wait for a larger one. A page may be 64 MiB |
+| Reserve the largest page | A gateway of 1 GiB could ask for two pages at a time |
+| Let idle polls take no room and get no rows, always | A busy consumer would pay a round trip for each page. It does so only while room is short |
+| Estimate the JSON from the schema's field names | Arrays of records, enums and numbers have no bound by the schema, so the repeat was needed anyway |
+| Repeat with a smaller size, and forget it | Every call would first fetch and encode an answer that it then drops |
+
+None of these was built. The token carries the size instead: it halves what fitted, and grows by a quarter with each answer. By that arithmetic
+about one fetch in five is wasted for rows that need it. A row of over about 1.5 MB is read twice when it follows small ones.
+
+The rows pass from the client's room to the gateway's budget for replies in one step, so a gateway has two bounds for them, of an eighth of its heap each.
+
 ## What went wrong on the way
 
 Both were found by reading, and the simulation could show neither.

@@ -98,7 +98,7 @@ _lags_ms: ContextVar[list[int] | None] = ContextVar("lags_ms", default=None)
 
 
 class _Link:
-    """A process's client of one cluster, and the sessions of its writes. Each FeatureStore makes an online store of its own."""
+    """A process's client of one cluster, and its sessions. Each FeatureStore makes an online store of its own."""
 
     def __init__(self, client: Client, async_client: AsyncClient) -> None:
         self.client = client
