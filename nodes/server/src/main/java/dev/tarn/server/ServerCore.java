@@ -48,6 +48,7 @@ import dev.tarn.store.base.Base;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -116,6 +117,7 @@ public final class ServerCore implements CallHandler {
     private long nextMeasureMs = Long.MIN_VALUE;
     private long measuredChanges;
     private boolean stateUnsaved;
+    private boolean savedAsLost;
     private long savedOffset;
     private boolean usingDisk;
 
@@ -139,6 +141,9 @@ public final class ServerCore implements CallHandler {
         ClusterState saved = disk.savedState();
         disk.discardMisreadStreams(saved);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, saved);
+        Optional<String> lost = disk.savedLogLost();
+        lost.ifPresent(control::rememberLogLost);
+        savedAsLost = lost.isPresent();
         readRate = new ReadRate(resources.meters(), resources.loop());
         logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond, this::reportSoon);
         reporter = new Reporter(
@@ -357,7 +362,8 @@ public final class ServerCore implements CallHandler {
         boolean becomesWitness = disk.mayHaveLostNote() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
-        boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs;
+        Optional<String> lost = control.logLost();
+        boolean save = (stateUnsaved || becomesWitness || lost.isPresent() != savedAsLost) && nowMs >= nextSaveMs;
         if (!save && replicas.changes() == measuredChanges && nowMs < nextMeasureMs) {
             return;
         }
@@ -373,6 +379,7 @@ public final class ServerCore implements CallHandler {
             if (save) {
                 disk.markIfNew();
                 disk.save(state);
+                disk.saveLogLost(lost);
                 if (becomesWitness) {
                     disk.becomeWitness();
                 }
@@ -382,6 +389,7 @@ public final class ServerCore implements CallHandler {
                 activity.run(resources.bulk().work(), job),
                 done -> {
                     usingDisk = false;
+                    savedAsLost = save ? lost.isPresent() : savedAsLost;
                     savedOffset = save ? state.getNextOffset() : savedOffset;
                 },
                 failure -> {

@@ -302,6 +302,29 @@ class LostRecordsTest {
         assertThat(rig.replicas()).allMatch(server -> server.replica().getLogLost());
     }
 
+    /** The controllers have a new cluster's id by then, which to these servers looks like an outage. */
+    @Test
+    void serversThatRestartTogetherAfterTheWholeLogIsLostServeWhatTheyHave() {
+        rig.replicas().forEach(server -> server.setLogAway(true));
+        rig.controlLogLost = true;
+        rig.loop.runFor(20_000);
+        rig.controlLogLost = false;
+        rig.controllerUp = false;
+
+        rig.server("spare").stop();
+        rig.replicas().forEach(TestServer::stop);
+        rig.replicas().forEach(TestServer::start);
+        rig.loop.runFor(20_000);
+        assertThat(rig.replicas())
+                .allSatisfy(
+                        server -> assertThat(server.read(0, KEPT).outcomes()[0]).isNotEqualTo(Outcome.NOT_SERVING));
+        assertThat(rig.server("w").text(0, KEPT)).isEqualTo("kept");
+
+        rig.controllerUp = true;
+        rig.loop.runFor(10_000);
+        assertThat(home.resolve("w/log-lost")).as("once the state is fresh").doesNotExist();
+    }
+
     private void loseAWrite() {
         long offset = rig.put(LOST, "lost");
         rig.loop.runFor(3_000);

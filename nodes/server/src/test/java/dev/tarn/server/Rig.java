@@ -58,6 +58,7 @@ final class Rig implements AutoCloseable {
     final MemoryConnection log = memory.connect();
     final ClusterConfig cluster;
     boolean controllerUp = true;
+    boolean controlLogLost;
     boolean controlLogHeard = true;
     long extraWayWestMs;
     long logTurnBytesPerSecond;
@@ -135,6 +136,9 @@ final class Rig implements AutoCloseable {
         TestServer server = servers.get(address);
         if (server != null) {
             return server.receive(call);
+        }
+        if (controlLogLost) {
+            return CompletableFuture.failedFuture(new TarnException(ErrorCode.CONFLICT, "The control log is gone"));
         }
         if (!controllerUp) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "The controller is down"));

@@ -183,6 +183,11 @@ public final class StateFollower implements AutoCloseable {
         return sync(address, 0, LONGEST_TIMEOUT_MS, update -> true);
     }
 
+    /** Call it before the start, with what an earlier run last knew. That stands until the state is fresh. */
+    public void rememberLogLost(String reason) {
+        relay.setLogLost(reason);
+    }
+
     /** See {@link StateRelay#logLost}. Writes must be refused meanwhile. */
     public Optional<String> logLost() {
         return relay.logLost();

@@ -175,6 +175,29 @@ public final class ServerDisk implements AutoCloseable {
         saveChecked(stateFile(), state);
     }
 
+    /** Why the saved state's log was gone, when the server last knew. Once a new log runs, nobody says so again. */
+    public Optional<String> savedLogLost() {
+        try {
+            return Files.exists(logLostFile())
+                    ? Optional.of(new String(Files.readAllBytes(logLostFile()), UTF_8).strip())
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw failure("read", logLostFile(), e);
+        }
+    }
+
+    public void saveLogLost(Optional<String> reason) {
+        try {
+            if (reason.isPresent()) {
+                replace(logLostFile(), (reason.get() + "\n").getBytes(UTF_8));
+            } else {
+                Files.deleteIfExists(logLostFile());
+            }
+        } catch (IOException e) {
+            throw failure("write", logLostFile(), e);
+        }
+    }
+
     /** Gzip's checksum shows a damaged file. */
     private static <T> Optional<T> readChecked(Path path, Parser<T> parser) {
         if (!Files.exists(path)) {
@@ -534,6 +557,10 @@ public final class ServerDisk implements AutoCloseable {
 
     private Path stateFile() {
         return dir.resolve("control-state.gz");
+    }
+
+    private Path logLostFile() {
+        return dir.resolve("log-lost");
     }
 
     private Path noteFile() {
