@@ -19,7 +19,9 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.push.TaskWriter;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
@@ -33,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A write that is sent again counts once in every version, though only some have the copy that the stream has lost. Each adds 1 to one key. */
@@ -268,6 +271,61 @@ class OriginsTest {
             assertThat(quiet.dataset().getFeeds(0).getTrust()).isEqualTo(Feed.Trust.LOST);
             send(quiet, Sender.IDS, 0, 210);
             assertAllRead(quiet, 5_210);
+        });
+    }
+
+    /** W1974. The lost patch has either the key or only another. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void theNextLayerHasTheIdsOfALostPatchsKeysAlone(boolean patchHasKey, boolean nextIsPatch) {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            patch(quiet, patchHasKey ? KEY : KEY + 1, 1_200);
+            lose(quiet, kept);
+            long served = quiet.read(KEY, ReadOptions.DEFAULT);
+            assertThat(served).isEqualTo(patchHasKey ? 1_200 : 1_010);
+
+            for (int night = 0; night < 2; night++) {
+                if (nextIsPatch) {
+                    patch(quiet, KEY, served);
+                } else {
+                    quiet.push(quiet.cut(), served);
+                }
+            }
+            send(quiet, Sender.IDS, 0, 210);
+
+            assertAllRead(quiet, 1_210);
+        });
+    }
+
+    private static void patch(Quiet quiet, long key, long stamp) {
+        PushJob job = quiet.await(FreshCut.begin(quiet.client.tarn(), Rows.DATASET, new PushOptions(true, "", "")));
+        TaskWriter writer = job.newTask(1 << 20);
+        quiet.await(writer.putAsync(
+                Keys.bytes(key), DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp))));
+        quiet.await(job.seal(List.of(quiet.await(writer.finish()))));
+        quiet.await(job.awaitDone());
+    }
+
+    /** S1975. */
+    @Test
+    void aWriteThatARestoreDiscardedStillCountsOverABackupWithoutEnds() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            sendWhatSurvives(quiet, Sender.IDS);
+            SimBackup first = quiet.backUp();
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.restore(first);
+            quiet.runFor(5_000);
+            long beforeMs = quiet.await(Cut.logTime(quiet.client.tarn(), quiet.dataset()))
+                    .toEpochMilli();
+            SimBackup second = quiet.backUp();
+            second.withoutEnds(beforeMs);
+            quiet.restore(second);
+
+            send(quiet, Sender.IDS, 0, 210);
+
+            assertAllRead(quiet, 1_210);
         });
     }
 

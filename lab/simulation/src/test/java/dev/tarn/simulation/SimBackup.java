@@ -97,6 +97,11 @@ final class SimBackup {
         mark.setVersion(version).setStreamed(streamed);
     }
 
+    /** As from halted replicas, which give no ends. It has all writes from before that time. */
+    void withoutEnds(long beforeMs) {
+        mark.clearEnds().setKeepsIds(true).getWritesBuilder().setBeforeMs(beforeMs);
+    }
+
     /** The dataset's feeds go back only if it rewinds. */
     RestoreJob.Part part(Dataset dataset, boolean rewinds) {
         return new RestoreJob.Part(

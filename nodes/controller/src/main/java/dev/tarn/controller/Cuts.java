@@ -178,7 +178,9 @@ final class Cuts {
     /** A backup of release 0.3.0 names no positions, but a time before which it has every write. */
     private CompletableFuture<BeginPush> withDiscardsByTime(Dataset dataset, BeginPush begin) {
         SavedWrites kept = begin.getExported().getWrites();
+        // A backup that has its ids needs no guess, which would overlook what earlier restores have discarded.
         if (!dataset.getTakesIds()
+                || begin.getExported().getKeepsIds()
                 || kept.getDatasetId() != dataset.getId()
                 || kept.getBeforeMs() <= 0
                 || !begin.getDiscardsFromList().equals(List.of(0L))) {

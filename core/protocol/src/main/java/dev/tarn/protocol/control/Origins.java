@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Which writes a layer has that the stream lacks. An <em>origin</em> stands for such writes: a position that the log has lost, or a
- * negative number for a backup. Their ids and marks are carried into the stream under that origin. A write that is sent again then
+ * negative number for a backup or for the keys of a patch. Their ids and marks are carried into the stream under that origin. A write that is sent again then
  * counts only in the layers that lack it. See journal/origins.md.
  */
 public final class Origins {
@@ -45,6 +45,11 @@ public final class Origins {
     /** Whether it is of a {@linkplain #stray stray} write that a layer with these origins hides. */
     public static boolean isHidden(long origin, RangeSet<Long> ofLayer) {
         return origin >= STRAY && ofLayer.contains(origin - STRAY);
+    }
+
+    /** For the lost writes that a patch has of its own keys. A layer that takes the patch's place has those, but not the other keys' from that time. */
+    public static long ofKeys(PushOrBuilder patch) {
+        return patch.getId() | Long.MIN_VALUE;
     }
 
     /** For the keys that no patch names, in one partition of the rows. */
@@ -124,7 +129,21 @@ public final class Origins {
             source.getKeptLossesList()
                     .forEach(loss -> stretch(loss.getFromList(), combine(loss.getToList(), cut, Math::min))
                             .ifPresent(push::addKeptLosses));
+            Patches.of(dataset, before).stream()
+                    .filter(patch -> Patches.reaches(cut, patch.getCutList()) && hasMoreLost(dataset, before, patch))
+                    .forEach(patch ->
+                            push.addKeptLossesBuilder().addFrom(ofKeys(patch)).addTo(ofKeys(patch) + 1));
         }
+    }
+
+    /** Whether the patch has lost positions that the version's base lacks. */
+    private static boolean hasMoreLost(DatasetOrBuilder dataset, Version version, Push patch) {
+        List<KeptLoss> own = losses(dataset, version, patch);
+        List<KeptLoss> ofBase = base(dataset, version).getKeptLossesList();
+        return !own.isEmpty()
+                && IntStream.range(0, Partitions.count(dataset))
+                        .anyMatch(partition -> !of(ofBase, 0, partition)
+                                .enclosesAll(of(own, 0, partition).subRangeSet(Range.atLeast(0L))));
     }
 
     public static void beginMerge(DatasetOrBuilder dataset, Push.Builder merge, Version current) {

@@ -17,6 +17,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
@@ -25,7 +26,9 @@ import dev.tarn.protocol.rules.FeedRules;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.work.Resources;
+import dev.tarn.store.base.Base;
 import dev.tarn.store.ids.StoredId;
+import dev.tarn.store.lookup.Lookup;
 import dev.tarn.store.stream.StoredMarks;
 import dev.tarn.store.stream.StreamChunk;
 import dev.tarn.store.stream.StreamEntry;
@@ -33,7 +36,9 @@ import dev.tarn.store.stream.StreamState;
 import dev.tarn.store.stream.StreamStore;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -42,6 +47,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * A replica's last service before it gives up what the log has lost. Layers may keep some of those writes, so it appends their marks and ids to the
@@ -61,6 +67,8 @@ final class LostWrites {
     /** Where layers end, and where what a restore has discarded begins. */
     private final NavigableSet<Long> bounds = new TreeSet<>();
 
+    private final Map<Push, Base> patches = new LinkedHashMap<>();
+
     LostWrites(HostedReplica replica, HandOver ask) {
         this.replica = replica;
         this.ask = ask;
@@ -78,6 +86,9 @@ final class LostWrites {
             layer.getDiscardsList().forEach(discard -> addBounds(discard.getFromList()));
             layer.getDiscardsList().forEach(discard -> addBounds(discard.getToList()));
         }
+        States.neededPushes(dataset).stream()
+                .filter(push -> push.getPatch() && push.getRewrites() == 0)
+                .forEach(patch -> replica.bases().rowsOf(patch).ifPresent(rows -> patches.put(patch, rows)));
     }
 
     private void addBounds(List<Long> byPartitionOfRows) {
@@ -167,6 +178,7 @@ final class LostWrites {
     private CompletableFuture<HandedOver> handOverIds(HandedOver soFar) {
         List<CarriedId> ids = new ArrayList<>();
         HandedOver.Builder handed = soFar.toBuilder();
+        Lookup lookup = new Lookup(Lookup.ColdPagePolicy.MAP);
         for (int step = 0; step < STEPS_PER_CALL && ids.isEmpty() && handed.hasIdsFrom(); step++) {
             StreamChunk chunk =
                     store.readChunk(store.nextWith(Set.of(StreamEntry.Kind.ID), handed.getIdsFrom()), STEP_BYTES);
@@ -174,8 +186,8 @@ final class LostWrites {
                 handed.clearIdsFrom();
             } else {
                 StoredId.in(chunk)
-                        .forEach(id -> origin(id)
-                                .ifPresent(origin -> ids.add(CarriedId.newBuilder()
+                        .forEach(id -> origins(id, lookup)
+                                .forEach(origin -> ids.add(CarriedId.newBuilder()
                                         .setKey(id.key())
                                         .setId(id.id())
                                         .setOrigin(origin)
@@ -186,6 +198,30 @@ final class LostWrites {
         return ids.isEmpty()
                 ? completedFuture(handed.build())
                 : append(MarkRecords.carrying(dataset, ids)).thenApply(_ -> handed.build());
+    }
+
+    private LongStream origins(StoredId id, Lookup lookup) {
+        OptionalLong own = origin(id);
+        if (own.isEmpty() || id.origin().isPresent()) {
+            return own.stream();
+        }
+        return LongStream.concat(
+                own.stream(),
+                patches.entrySet().stream()
+                        .filter(patch -> reaches(patch.getKey(), id.offset())
+                                && lookup.inBase(
+                                                store,
+                                                patch.getValue(),
+                                                id.key().toByteArray())
+                                        != null)
+                        .mapToLong(patch -> Origins.ofKeys(patch.getKey())));
+    }
+
+    /** Whether the patch has the write at this position, if it has its key. */
+    private boolean reaches(Push patch, long position) {
+        return position < patch.getCut(partition)
+                && !Discards.positions(patch.getDiscardsList(), replica.id().partition())
+                        .contains(position);
     }
 
     /** Empty if the id is forgotten, or no layer has its write. Writes between the same bounds share an origin, so that there are few. */
