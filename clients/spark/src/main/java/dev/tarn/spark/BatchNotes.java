@@ -114,7 +114,7 @@ final class BatchNotes {
     private final String query;
     private final long batch;
     /** Whether the rows add or append, so that it does harm to write a batch again. */
-    private final boolean merges;
+    private boolean merges;
 
     private final Confirmed confirmed;
     /** Tells an incident of this batch from one of any other. */
@@ -176,7 +176,24 @@ final class BatchNotes {
         return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
 
-    /** The stored rows are not whole, and must be computed anew. */
+    /** The stored rows add or append, whatever the query does by now. */
+    void noteMerges() {
+        merges = true;
+        var unused = storedRows();
+    }
+
+    /** For rows that release 0.6.0 stored, without their options. */
+    void requireSameQuery() {
+        require(
+                Check.UNFINISHED_BATCH,
+                incident(own.rows),
+                "An earlier release stopped within batch " + batch + " of " + checkpoint
+                        + ", and the query's columns have"
+                        + " changed since. Nothing more was sent. Run the query as it was until that batch is saved. If its"
+                        + " options are still right for the old columns, add ");
+    }
+
+    /** The stored rows are not whole or can't be sent, and must be computed anew. */
     void discardRows() throws IOException {
         if (hasRound() && merges) {
             require(

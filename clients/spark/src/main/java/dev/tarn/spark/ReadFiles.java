@@ -51,11 +51,9 @@ final class ReadFiles {
                 .toList();
     }
 
-    /** When each was written. Empty if the frame also reads a table or a database, whose rows may be as new as the job. */
+    /** When each was written. Empty if the frame also has rows of a table, a database or the driver, which may be as new as the job. */
     static Stream<Instant> written(Dataset<Row> rows) {
-        boolean onlyFiles = CollectionConverters.asJava(
-                        rows.queryExecution().analyzed().collectLeaves())
-                .stream()
+        boolean onlyFiles = leaves(rows.queryExecution().analyzed())
                 .allMatch(leaf -> isConstant(leaf) || ofLeaf(leaf).findAny().isPresent());
         Configuration hadoop = rows.sparkSession().sessionState().newHadoopConf();
         return onlyFiles ? of(rows).parallelStream().flatMap(file -> modified(file, hadoop).stream()) : Stream.empty();
@@ -63,7 +61,7 @@ final class ReadFiles {
 
     /** A folder without files has no rows either. */
     private static boolean isConstant(LogicalPlan leaf) {
-        return leaf instanceof LocalRelation
+        return (leaf instanceof LocalRelation local && local.data().isEmpty())
                 || leaf instanceof Range
                 || leaf instanceof OneRowRelation
                 || leaf instanceof CTERelationRef
@@ -82,9 +80,14 @@ final class ReadFiles {
         }
     }
 
-    /** Spark's own list lacks the files beneath a cached data frame. */
+    /** Spark's own list lacks the files beneath a cached data frame, and those of subqueries. */
     private static Stream<String> files(LogicalPlan plan) {
-        return CollectionConverters.asJava(plan.collectLeaves()).stream().flatMap(ReadFiles::ofLeaf);
+        return leaves(plan).flatMap(ReadFiles::ofLeaf);
+    }
+
+    private static Stream<LogicalPlan> leaves(LogicalPlan plan) {
+        return Stream.concat(Stream.of(plan), CollectionConverters.asJava(plan.subqueriesAll()).stream())
+                .flatMap(part -> CollectionConverters.asJava(part.collectLeaves()).stream());
     }
 
     private static Stream<String> ofLeaf(LogicalPlan leaf) {

@@ -4,17 +4,15 @@ import com.google.common.base.Splitter;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The options of a streaming write. A misspelt one is refused, since an amount might then replace a total. */
 record SinkOptions(CaseInsensitiveStringMap given) {
-    private static final List<String> KNOWN = List.of(
-            "cluster",
-            "user",
-            "region",
-            "dataset",
-            "checkpointLocation",
-            "queryName",
+    /** Those that say what a row means. */
+    private static final List<String> OF_ROWS = List.of(
             "merge",
             "replace",
             "delete",
@@ -28,12 +26,22 @@ record SinkOptions(CaseInsensitiveStringMap given) {
             WriteOptions.NULL_ITEMS,
             "confirm");
 
+    private static final List<String> KNOWN = Stream.concat(
+                    Stream.of("cluster", "user", "region", "dataset", "checkpointLocation", "queryName"),
+                    OF_ROWS.stream())
+            .toList();
+
     SinkOptions {
         for (String option : given.keySet()) {
             if (KNOWN.stream().noneMatch(option::equalsIgnoreCase)) {
                 throw new IllegalArgumentException("This write takes the options " + KNOWN + ", not " + option);
             }
         }
+    }
+
+    /** What a {@link StoredBatch} keeps. */
+    Map<String, String> ofRows() {
+        return OF_ROWS.stream().filter(given::containsKey).collect(Collectors.toMap(option -> option, given::get));
     }
 
     Target target() {

@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -25,6 +27,7 @@ import org.apache.spark.sql.execution.datasources.DataSource;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.util.LongAccumulator;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -47,6 +50,8 @@ final class StoredBatch {
     private final Path entries;
     /** The query's columns may have changed by the time that the batch is read. */
     private final Path columns;
+    /** So may its options. Release 0.6.0 and earlier stored none. */
+    private final Path options;
 
     StoredBatch(SparkSession spark, Configuration hadoop, Path folder) throws IOException {
         this.spark = spark;
@@ -55,12 +60,19 @@ final class StoredBatch {
         files = folder.getFileSystem(hadoop);
         entries = new Path(folder, "entries");
         columns = new Path(folder, "columns.json");
+        options = new Path(folder, "options.properties");
     }
 
     /** Computes the batch anew if Spark has lost a part of a shuffle meanwhile. See {@link StageRetries}. */
-    void write(Dataset<Row> batch, FlatMapFunction<Iterator<InternalRow>, Row> toEntries) throws IOException {
+    void write(Dataset<Row> batch, SinkOptions meaning, FlatMapFunction<Iterator<InternalRow>, Row> toEntries)
+            throws IOException {
         try (OutputStream out = files.create(columns)) {
             out.write(batch.schema().json().getBytes(UTF_8));
+        }
+        try (OutputStream out = files.create(options)) {
+            Properties kept = new Properties();
+            kept.putAll(meaning.ofRows());
+            kept.store(out, null);
         }
         // An adaptive plan has been fitted to the shuffles' first output, and would skip the parts that were empty
         // then.
@@ -113,11 +125,23 @@ final class StoredBatch {
         }
     }
 
+    Optional<SinkOptions> options() throws IOException {
+        if (!files.exists(options)) {
+            return Optional.empty();
+        }
+        try (InputStream in = files.open(options)) {
+            Properties kept = new Properties();
+            kept.load(in);
+            return Optional.of(new SinkOptions(new CaseInsensitiveStringMap(Maps.fromProperties(kept))));
+        }
+    }
+
     /** Empty if the file system has lost some, as a loss of power can empty a file. Spark would pass over that. */
     Optional<JavaRDD<Row>> entries() throws IOException {
         if (!files.exists(entries)
                 || !files.exists(columns)
                 || files.getFileStatus(columns).getLen() == 0
+                || (files.exists(options) && files.getFileStatus(options).getLen() == 0)
                 || Stream.of(files.listStatus(entries))
                         .anyMatch(file ->
                                 file.getLen() == 0 && file.getPath().getName().startsWith("part-"))) {

@@ -9,6 +9,7 @@ import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row.Avro;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -62,17 +63,31 @@ record StreamRows(Dataset dataset, ClusterState state, WriteRules rules, StructT
         });
     }
 
+    /** For stored entries, whose keys may be spelt for the dataset that the query fed before. */
+    Iterator<Row> rekeyed(Iterator<Row> entries) {
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        SparkType avro = SparkType.row(type);
+        return Iterators.transform(entries, entry -> {
+            byte[] value = RowEncoder.value(entry);
+            return RowFactory.create(toAvro(avro, rowIn(value)).key(codec), value);
+        });
+    }
+
+    private UnsafeRow rowIn(byte[] value) {
+        UnsafeRow row = new UnsafeRow(type.size());
+        row.pointTo(value, (long) Platform.BYTE_ARRAY_OFFSET + ORDER_BYTES, value.length - ORDER_BYTES);
+        return row;
+    }
+
     /** The entries are in their order, and hold all of each key's. */
     Iterator<Placed> changes(Iterator<Row> entries) {
         RowWrites writes = new RowWrites(dataset, rules);
         SparkType avro = SparkType.row(type);
         return Iterators.concat(Iterators.transform(entries, entry -> {
             byte[] value = RowEncoder.value(entry);
-            UnsafeRow row = new UnsafeRow(type.size());
-            row.pointTo(value, (long) Platform.BYTE_ARRAY_OFFSET + ORDER_BYTES, value.length - ORDER_BYTES);
             ByteBuffer order = ByteBuffer.wrap(value);
             return Iterators.transform(
-                    writes.of(RowEncoder.key(entry), toAvro(avro, row)).iterator(),
+                    writes.of(RowEncoder.key(entry), toAvro(avro, rowIn(value))).iterator(),
                     change -> new Placed(order.getLong(0), order.getLong(Long.BYTES), change));
         }));
     }

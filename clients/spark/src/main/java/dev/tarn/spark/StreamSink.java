@@ -22,7 +22,6 @@ import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.Sendable;
-import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Feeds a dataset's stream from a query, and counts each row once however often Spark tries a task or a batch.
  *
  * <p>A batch is first kept as a {@link StoredBatch}. Each write has a mark from its row's place there, by which replicas
- * ignore a repeat. It is Spark's older kind of sink, which alone runs on the driver before a
+ * ignore a repeat. A stored batch is finished under its own columns and options, whatever the query has become. It is Spark's older kind of sink, which alone runs on the driver before a
  * batch's tasks.
  */
 final class StreamSink implements Sink {
@@ -53,9 +52,8 @@ final class StreamSink implements Sink {
     private static final int SOURCES = 1 << 20;
 
     private final Target target;
-    private final WriteRules rules;
+    private final SinkOptions options;
     private final String checkpoint;
-    private final boolean nullItems;
     private final Confirmed confirmed;
     private @Nullable Round round;
     /** The last whose marks were compared with the checkpoint. */
@@ -63,9 +61,9 @@ final class StreamSink implements Sink {
 
     StreamSink(SinkOptions options) {
         target = options.target();
-        rules = options.rules();
+        this.options = options;
+        var unused = options.rules();
         checkpoint = options.checkpoint();
-        nullItems = options.nullItems();
         confirmed = options.confirmed();
     }
 
@@ -75,42 +73,74 @@ final class StreamSink implements Sink {
         try {
             String query = spark.sparkContext().getLocalProperty(QUERY_ID);
             Configuration hadoop = spark.sessionState().newHadoopConf();
-            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, rules.merges(), confirmed);
+            BatchNotes notes = new BatchNotes(
+                    checkpoint, hadoop, query, batchId, options.rules().merges(), confirmed);
+            ReadExports read = new ReadExports(checkpoint, hadoop);
+            List<Exported> exports = read.add(ExportedInputs.of(batch));
             if (notes.saved()) {
                 compute(batch);
                 return;
             }
-            Path folder = notes.storedRows();
-            JavaRDD<Row> entries = folder == null
-                    ? null
-                    : new StoredBatch(spark, hadoop, folder).entries().orElse(null);
-            if (folder != null && entries == null) {
-                notes.discardRows();
-                folder = null;
-            }
-            StructType columns = folder == null ? batch.schema() : new StoredBatch(spark, hadoop, folder).columns();
-            dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
+            Stored stored = stored(batch, hadoop, notes);
+            StructType columns = stored == null ? batch.schema() : stored.columns;
+            SinkOptions meaning = stored == null ? options : stored.options;
+            dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns, meaning));
             notes.feed(dataset.getId(), Restore.of(dataset));
             notes.requireNoOldAttempt();
             ClusterState state =
                     patiently(target, client -> Sendable.neededOf(client.admin().state(), target.dataset()));
-            StreamRows rows = new StreamRows(forTasks(dataset), state, rules, columns);
-            if (entries == null) {
+            StreamRows rows = new StreamRows(forTasks(dataset), state, meaning.rules(), columns);
+            JavaRDD<Row> entries;
+            if (stored == null) {
                 entries = store(batch, hadoop, rows, notes);
             } else {
                 compute(batch);
+                entries = stored.entries.mapPartitions(rows::rekeyed);
             }
-            List<Exported> exports = ExportedInputs.of(batch);
-            if (!exports.isEmpty()) {
-                ExportedInputs.check(
-                        entries, patiently(target, client -> Inheritance.ofJob(client, dataset, exports, confirmed)));
+            try {
+                if (!exports.isEmpty()) {
+                    ExportedInputs.check(
+                            entries,
+                            patiently(target, client -> Inheritance.ofJob(client, dataset, exports, confirmed)));
+                }
+            } catch (TarnException refusal) {
+                // Erased rows don't stay in the checkpoint, and an input without them gets the query on.
+                if (stored == null) {
+                    notes.discardRows();
+                    read.forgetUnlessInState();
+                }
+                throw refusal;
             }
             write(spark, entries, rows, notes, FeedRules.SPARK_PREFIX + query, batchId);
             notes.savedBy(logTimeMs(rows));
             notes.markSaved();
+            read.forgetUnlessInState();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private record Stored(JavaRDD<Row> entries, StructType columns, SinkOptions options) {}
+
+    /** Null if the batch is to be computed. */
+    private @Nullable Stored stored(Dataset<Row> batch, Configuration hadoop, BatchNotes notes) throws IOException {
+        Path folder = notes.storedRows();
+        if (folder == null) {
+            return null;
+        }
+        StoredBatch stored = new StoredBatch(batch.sparkSession(), hadoop, folder);
+        JavaRDD<Row> entries = stored.entries().orElse(null);
+        if (entries == null) {
+            notes.discardRows();
+            return null;
+        }
+        SinkOptions own = stored.options().orElse(null);
+        if (own == null && !stored.columns().sameType(batch.schema())) {
+            notes.requireSameQuery();
+        } else if (own != null && own.rules().merges()) {
+            notes.noteMerges();
+        }
+        return new Stored(entries, stored.columns(), own == null ? options : own);
     }
 
     /** A query with state must compute each batch, or the next one finds none. */
@@ -120,9 +150,9 @@ final class StreamSink implements Sink {
 
     private JavaRDD<Row> store(Dataset<Row> batch, Configuration hadoop, StreamRows rows, BatchNotes notes)
             throws IOException {
-        IdRules.of(rows.dataset(), rules).requireSafe();
+        IdRules.of(rows.dataset(), rows.rules()).requireSafe();
         Path folder = notes.storeRows(
-                path -> new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, rows::entries));
+                path -> new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, options, rows::entries));
         return new StoredBatch(batch.sparkSession(), hadoop, folder)
                 .entries()
                 .orElseThrow(
@@ -133,10 +163,12 @@ final class StreamSink implements Sink {
     }
 
     /** The dataset with the batch's columns. */
-    private dev.tarn.proto.Dataset register(TarnClient client, StructType type) {
-        Schema columns = SparkType.columns(type, nullItems);
+    private dev.tarn.proto.Dataset register(TarnClient client, StructType type, SinkOptions meaning) {
+        Schema columns = SparkType.columns(type, meaning.nullItems());
         SchemaPlan plan = SchemaPlan.forWrites(
-                await(client.admin().describe(target.dataset())), rules, () -> Map.of(columns, "The data frame"));
+                await(client.admin().describe(target.dataset())),
+                meaning.rules(),
+                () -> Map.of(columns, "The data frame"));
         plan.register(client.admin());
         return plan.dataset();
     }

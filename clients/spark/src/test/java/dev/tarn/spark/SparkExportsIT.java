@@ -130,4 +130,59 @@ class SparkExportsIT {
                 .map(String::strip)
                 .containsExactly("{\"subscriber\":2,\"text\":\"old\"}");
     }
+
+    @Test
+    void aQueryRemembersAnExportForAsLongAsItMaySendItsRows() throws Exception {
+        TestCluster cluster = TestCluster.sharedOneRegion();
+        for (String name : List.of("state-source", "state-copy")) {
+            cluster.tarn("dataset", "create", name, "--key", "patron", "--partitions", "1");
+        }
+        cluster.tarn(
+                "push",
+                "state-source",
+                Files.writeString(dir.resolve("rows.csv"), "patron,text\n1,old\n2,old\n")
+                        .toString());
+        Path input = Files.createDirectory(dir.resolve("input"));
+        Path events = Files.createDirectory(dir.resolve("events"));
+        Path export = input.resolve("rows.jsonl");
+        cluster.tarn("export", "state-source", export.toString());
+        cluster.tarn("erase", "state-source", "1", "--only");
+
+        try (SparkSession spark = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .config("spark.driver.host", "127.0.0.1")
+                .config("spark.sql.shuffle.partitions", 1)
+                .getOrCreate()) {
+            spark.sparkContext().setLogLevel("OFF");
+            Dataset<Row> rows =
+                    spark.readStream().schema("patron long, text string").json(input.toString());
+            Dataset<Row> joined =
+                    rows.join(spark.readStream().schema("patron long").json(events.toString()), "patron");
+            feed(joined, "joined", cluster);
+            Files.writeString(events.resolve("1.json"), "{\"patron\":1}\n");
+            assertThatThrownBy(() -> feed(joined, "joined", cluster))
+                    .as("from its state")
+                    .hasMessageContaining("--take-over");
+
+            assertThatThrownBy(() -> feed(rows, "plain", cluster)).hasMessageContaining("--take-over");
+            Files.writeString(export, "{\"patron\":2,\"text\":\"new\"}\n");
+            feed(rows, "plain", cluster);
+            assertThat(dir.resolve("plain/tarn-exports")).doesNotExist();
+        }
+        Path fed = dir.resolve("fed.jsonl");
+        cluster.tarn("export", "state-copy", fed.toString());
+        assertThat(Files.readAllLines(fed)).singleElement().asString().startsWith("{\"patron\":2,\"text\":\"new\"}");
+    }
+
+    private void feed(Dataset<Row> rows, String checkpoint, TestCluster cluster) throws Exception {
+        rows.writeStream()
+                .format("tarn")
+                .trigger(Trigger.AvailableNow())
+                .option("cluster", cluster.file().toString())
+                .option("dataset", "state-copy")
+                .option("checkpointLocation", dir.resolve(checkpoint).toString())
+                .start()
+                .awaitTermination();
+    }
 }

@@ -383,6 +383,47 @@ class SparkStreamIT {
     }
 
     @Test
+    void aStoredBatchIsFinishedUnderItsOwnOptions() throws Exception {
+        create("stream-redeployed");
+        cluster.runWithInput("id,views\n0,1000\n1,1000\n", "write", name, "-", "--replace");
+        arrive(2);
+        dieBeforeSending();
+
+        run(writer(events().select("id")).option("merge", true));
+        assertViews(1001, 1001);
+    }
+
+    @Test
+    void aBatchThatWasStoredWithoutItsOptionsNeedsItsOwnColumns() throws Exception {
+        create("stream-upgraded");
+        arrive(2);
+        dieBeforeSending();
+        try (var rows = Files.list(dir.resolve("checkpoint/tarn-rows"))) {
+            Files.delete(rows.findFirst().orElseThrow().resolve("options.properties"));
+        }
+
+        assertThatThrownBy(() -> run(writer(events().select("id")).option("merge", true)))
+                .hasMessageContaining("Run the query as it was");
+        run(adding(events()));
+        assertViews(1, 1);
+    }
+
+    /** Leaves the first batch stored, in a dataset that has none of it. */
+    private void dieBeforeSending() throws IOException {
+        String fed = name;
+        create(fed + "-before");
+        dieBeforeSaved(0);
+        name = fed;
+        try (var notes = Files.list(dir.resolve("checkpoint/tarn-1"))) {
+            for (Path note : notes.toList()) {
+                if (note.getFileName().toString().matches("\\.?0-(round|to|by)-.*")) {
+                    Files.delete(note);
+                }
+            }
+        }
+    }
+
+    @Test
     void anAggregateIsPutAndKeepsItsStateWhenASavedBatchIsRunAgain() throws Exception {
         create("stream-state");
         arrive(10);

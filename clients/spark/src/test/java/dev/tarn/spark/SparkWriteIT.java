@@ -550,6 +550,19 @@ class SparkWriteIT {
                 .option("asOf", later)
                 .option("confirm", "hidden-writes@1")
                 .save();
+
+        old.createOrReplaceTempView("stalled");
+        spark.read()
+                .json(Files.writeString(dir.resolve("fresh.json"), "{\"m\":1}\n")
+                        .toString())
+                .createOrReplaceTempView("fresh");
+        for (String fresh : List.of(
+                "id, (select max(m) from fresh) n from stalled",
+                "id, n from stalled join (values (1L) live(id)) using (id)")) {
+            writer(spark.sql("select " + fresh), "stalled")
+                    .option("asOf", later)
+                    .save();
+        }
     }
 
     @Test
