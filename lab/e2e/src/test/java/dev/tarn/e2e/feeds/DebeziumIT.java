@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MoreCollectors;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
@@ -22,8 +23,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -122,12 +125,39 @@ class DebeziumIT {
     }
 
     @Test
+    void soDoesAnOldRowThatHasOnlyTheColumnsOfAnIndex() throws Exception {
+        create("indexed", "id int primary key, n int not null, embedding real[]", FIELDS);
+        db.sql("create unique index by_n on indexed(n, id); alter table indexed replica identity using index by_n");
+        change(2, "insert into indexed values (1, 0, " + VECTOR + "); update indexed set n = 1");
+        assertThat(refusal()).contains("columns of an index", "'embedding'");
+        assertThat(served().getFirst().get("embedding")).hasSize(768);
+    }
+
+    @Test
+    void aNullVectorNeedsNoConfirmationWhereTheOldRowIsPlainlyFull() throws Exception {
+        create("plain", "id int primary key, n int, embedding real[]", FIELDS);
+        db.sql("alter table plain replica identity full");
+        change(2, "insert into plain values (1, 1); update plain set n = 2");
+        cluster.tarn(ingest(""));
+        assertLikeTable();
+    }
+
+    @Test
     void noRowComesBackAfterATruncateOnceTheAdviceIsFollowed() throws Exception {
         create("emptied", ITEMS, FIELDS);
         change(
                 62,
                 "insert into emptied select i, i from generate_series(1, 60) i; truncate emptied; insert into emptied values (61, 0)");
         assertThat(refusal()).contains("truncated", "each of the topic's partitions", "--replay-from");
+        // How far the feed had read the other partitions is chance, so all their inserts are made unread.
+        String group = kafka.listGroups().all().get().stream()
+                .map(GroupListing::groupId)
+                .filter(id -> id.startsWith("tarn-emptied-"))
+                .collect(MoreCollectors.onlyElement());
+        kafka.alterConsumerGroupOffsets(group, Maps.toMap(partitions(), _ -> new OffsetAndMetadata(0)))
+                .all()
+                .get();
+        assertThat(ends()).as("the unread messages").allMatch(end -> end > 1);
 
         String replay = reload();
         change(63, "insert into emptied values (62, 0)");
@@ -184,10 +214,14 @@ class DebeziumIT {
         return "--replay-from=" + ends;
     }
 
-    private List<Long> ends() throws Exception {
-        List<TopicPartition> partitions = IntStream.range(0, PARTITIONS)
+    private List<TopicPartition> partitions() {
+        return IntStream.range(0, PARTITIONS)
                 .mapToObj(partition -> new TopicPartition(topic(), partition))
                 .toList();
+    }
+
+    private List<Long> ends() throws Exception {
+        List<TopicPartition> partitions = partitions();
         var ends = kafka.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()))
                 .all()
                 .get();

@@ -1,6 +1,8 @@
 package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Maps;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Takes the row out of one of Debezium's change events, in JSON with or without Kafka Connect's schema, or in Avro.
  *
  * <p>PostgreSQL leaves a large value out of an update that doesn't touch it, unless the table has REPLICA IDENTITY FULL. Debezium then
- * sends a placeholder for some types, and null for others. So only a whole old row proves that the new row is whole.
+ * sends a placeholder for some types, and null for others. So only a full old row proves that the new row is whole. With
+ * REPLICA IDENTITY USING INDEX an old row looks full, but has nulls outside the index.
  */
 final class ChangeEvents {
     /** Moving one partition past the event would leave the others' older events to land on top of the push. */
@@ -74,14 +77,20 @@ final class ChangeEvents {
                 throw new OptionNeeded("the event has a placeholder for the value of '" + name + "'. " + FULL_IDENTITY);
             }
         });
+        JsonNode described = value instanceof Row.Json(JsonNode json)
+                ? ConnectValues.field(json.path("schema"), "after")
+                : MissingNode.getInstance();
         if (event.operation.equals("u")) {
             requireOldRow(event, cells, columns);
+            if (event.before != null && !provesFullIdentity(event.before.columns(), described)) {
+                requireTrueNulls(event, cells, columns, "the update's old row may have only the columns of an index");
+            }
         } else if (headers.lastHeader(OLD_KEY) != null) {
-            requireWholeMove(event, cells, columns);
+            // Such an insert never has the old row, whatever the table's identity is.
+            requireTrueNulls(event, cells, columns, "the row's primary key has changed");
         }
-        if (columns != null && value instanceof Row.Json(JsonNode json) && after instanceof Row.Json(JsonNode row)) {
-            return Optional.of(new Row.Json(
-                    ConnectValues.withUnits(row, ConnectValues.field(json.path("schema"), "after"), columns)));
+        if (columns != null && after instanceof Row.Json(JsonNode row)) {
+            return Optional.of(new Row.Json(ConnectValues.withUnits(row, described, columns)));
         }
         return Optional.of(after);
     }
@@ -99,24 +108,40 @@ final class ChangeEvents {
         }
     }
 
-    /** Such an insert never has the old row, whatever the table's identity is. */
-    private void requireWholeMove(Event event, Map<String, Object> cells, @Nullable Schema columns) {
-        if ((event.connector.equals(POSTGRESQL) || event.connector.isEmpty()) && !confirmed.has(Check.CHANGED_KEYS)) {
-            largeNull(cells, columns).ifPresent(name -> {
-                throw new OptionNeeded(
-                        "the row's primary key has changed, and its null in '" + name + "' may stand for a"
-                                + " large value that PostgreSQL left out. If the table had REPLICA IDENTITY FULL, add "
-                                + Check.CHANGED_KEYS.flag() + ". If not: " + FULL_IDENTITY);
-            });
+    /** An identity of an index has no column that may be null, and Debezium fills only those that have a default. */
+    private static boolean provesFullIdentity(Map<String, Object> before, JsonNode described) {
+        return before.entrySet().stream()
+                .filter(cell -> !isNull(cell.getValue()))
+                .anyMatch(cell -> {
+                    JsonNode field = ConnectValues.field(described, cell.getKey());
+                    return cell.getValue() instanceof Typed(Schema type, Object _)
+                            ? type.isUnion() && type.getTypes().getFirst().getType() == Schema.Type.NULL
+                            : field.path("optional").asBoolean() && !field.has("default");
+                });
+    }
+
+    private void requireTrueNulls(Event event, Map<String, Object> cells, @Nullable Schema columns, String doubt) {
+        if ((event.connector.equals(POSTGRESQL) || event.connector.isEmpty()) && !confirmed.has(Check.FULL_IDENTITY)) {
+            // A value that the old row has was not left out.
+            Map<String, Object> old = event.before == null ? Map.of() : event.before.columns();
+            largeNull(Maps.filterKeys(cells, name -> isNull(old.get(name))), columns)
+                    .ifPresent(name -> {
+                        throw new OptionNeeded(
+                                doubt + ", so the null in '" + name + "' may stand for a large value that PostgreSQL"
+                                        + " left out. If the table has had REPLICA IDENTITY FULL all along, add "
+                                        + Check.FULL_IDENTITY.flag() + ". If not: " + FULL_IDENTITY);
+                    });
         }
+    }
+
+    private static boolean isNull(@Nullable Object cell) {
+        return cell instanceof Typed typed ? typed.value() == null : !(cell instanceof JsonNode json) || json.isNull();
     }
 
     /** A column that is null, and whose type may be large and have no placeholder. */
     private static Optional<String> largeNull(Map<String, Object> cells, @Nullable Schema columns) {
         return cells.entrySet().stream()
-                .filter(cell -> cell.getValue() instanceof Typed typed
-                        ? typed.value() == null
-                        : ((JsonNode) cell.getValue()).isNull())
+                .filter(cell -> isNull(cell.getValue()))
                 .map(Map.Entry::getKey)
                 .filter(name -> columns == null || mayBeLarge(Names.find(columns, name)))
                 .findFirst();

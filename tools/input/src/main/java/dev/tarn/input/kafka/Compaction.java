@@ -179,8 +179,8 @@ final class Compaction {
                     incidents.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),
                     "Deletes may have been missed: " + gone
                             + ". Of a delete it keeps only the tombstone, which the feed skips",
-                    "Set min.compaction.lag.ms higher than the feed is ever behind. Push a new batch, which drops the"
-                            + " deleted keys, and then add ");
+                    "Set min.compaction.lag.ms higher than the feed is ever behind. Unless this is a first load into an empty dataset,"
+                            + " during which the topic wasn't compacted, push a new batch, which drops the deleted keys. Then add ");
         } else if (mayLackDelete) {
             doubt(
                     Check.MISSED_DELETES,

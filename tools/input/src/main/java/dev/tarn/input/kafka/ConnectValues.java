@@ -130,7 +130,7 @@ final class ConnectValues {
                     "the message doesn't name the unit of the number in '" + column + "', which is a column of "
                             + typeName
                             + (schema.isMissingNode()
-                                    ? ". Give Kafka Connect's converters schemas.enable=true, and send whole change events, for --unwrap debezium. "
+                                    ? ". Have Kafka Connect write keys and values by its JsonConverter with schemas.enable=true, and send whole change events, for --unwrap debezium. "
                                             + ChangeEvents.RELOAD
                                     : ". Give the table's column a type of time, or feed a dataset that has a number there"));
         }

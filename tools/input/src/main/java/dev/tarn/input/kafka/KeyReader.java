@@ -24,6 +24,7 @@ import dev.tarn.records.Untyped;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a message's key into a row's key, by a known format. */
 final class KeyReader {
     private static final String STRUCT = "Struct{";
+    private static final Pattern COUNT = Pattern.compile("-?[0-9]{1,19}");
     private static final Splitter STRUCT_FIELDS = Splitter.onPattern(",(?=[^,=]+=)");
 
     private final boolean debezium;
@@ -54,7 +56,7 @@ final class KeyReader {
         byte[] key = message.key();
         KeyCodec codec = dataset.keys();
         return switch (format) {
-            case TEXT -> codec.fromText(text(key));
+            case TEXT -> codec.fromText(withUnit(text(key), dataset));
             case JSON -> fromJson(Json.parse(key), dataset);
             case BYTES -> {
                 if (!takesBytes(dataset)) {
@@ -62,8 +64,14 @@ final class KeyReader {
                 }
                 yield codec.fromJava(key);
             }
-            case LONG -> fromNumber(key, codec);
-            case STRUCT -> codec.fromJsonRow(struct(text(key), dataset.schemas().keyColumns()));
+            case LONG -> codec.fromText(withUnit(number(key), dataset));
+            case STRUCT -> {
+                ObjectNode columns = struct(text(key), dataset.schemas().keyColumns());
+                columns.properties()
+                        .forEach(column ->
+                                requireUnit(column.getKey(), column.getValue().asText(), dataset));
+                yield codec.fromJsonRow(columns);
+            }
             case AVRO -> {
                 Typed avro = registered != null ? registered.read(message) : plainAvro(key, dataset.schemas());
                 yield avro.value() instanceof GenericRecord columns ? codec.fromRow(columns) : codec.fromJava(avro);
@@ -102,6 +110,10 @@ final class KeyReader {
         KeyCodec codec = dataset.keys();
         JsonNode bare = key.size() == 2 && key.has("schema") && key.has("payload") ? key.get("payload") : key;
         if (!bare.isObject()) {
+            List<String> columns = dataset.schemas().keyColumns();
+            for (int i = 0; i < columns.size(); i++) {
+                requireUnit(columns.get(i), (bare.isArray() ? bare.path(i) : bare).asText(), dataset);
+            }
             return codec.fromJson(bare);
         }
         JsonNode schema = key.has("payload") ? key.path("schema") : MissingNode.getInstance();
@@ -112,11 +124,28 @@ final class KeyReader {
                         : bare);
     }
 
-    private static byte[] fromNumber(byte[] key, KeyCodec codec) {
+    private String withUnit(String key, DatasetCodec dataset) {
+        dataset.schemas().keyColumns().forEach(column -> requireUnit(column, key, dataset));
+        return key;
+    }
+
+    /** Only a key in JSON with its schema names the unit of one of Debezium's times. */
+    private void requireUnit(String column, String cell, DatasetCodec dataset) {
+        if (debezium
+                && dataset.schemas().currentId() != 0
+                && COUNT.matcher(cell).matches()) {
+            var _ = ConnectValues.withUnits(
+                    JsonNodeFactory.instance.objectNode().put(column, new BigInteger(cell)),
+                    MissingNode.getInstance(),
+                    dataset.schemas().newestRow());
+        }
+    }
+
+    private static String number(byte[] key) {
         if (!hasNumbersLength(key)) {
             throw invalid("the message's key has " + key.length + " bytes, and a binary number has 8 or 4");
         }
-        return codec.fromText(new BigInteger(key).toString());
+        return new BigInteger(key).toString();
     }
 
     /** Nothing in it is quoted, so a value that looks like a further field is refused. */

@@ -27,6 +27,7 @@ class ChangeEventsTest {
     private static final String UPDATE = "{'op':'u','source':{'connector':'%s'},'before':%s,'after':{'id':1,'v':%s}}";
 
     private Dataset dataset = Dataset.getDefaultInstance();
+    private KeyFormat keys = KeyFormat.JSON;
     private Confirmed confirmed = Confirmed.NONE;
 
     @Test
@@ -46,8 +47,8 @@ class ChangeEventsTest {
         var moved = message("{'op':'c','source':{'connector':'postgresql'},'after':{'id':1,'v':null}}");
         assertThat(decode(moved, true).key()).isNotEmpty();
         moved.headers().add("__debezium.oldkey", bytes("{'id':0}"));
-        assertStops(moved, "--confirm=changed-keys");
-        confirmed = Confirmed.of(Check.CHANGED_KEYS);
+        assertStops(moved, "--confirm=full-identity");
+        confirmed = Confirmed.of(Check.FULL_IDENTITY);
         assertThat(decode(moved, true).key()).isNotEmpty();
     }
 
@@ -91,6 +92,14 @@ class ChangeEventsTest {
                 .isEqualTo(decode(message("{'id':'09:30:00','v':1}"), false).key());
     }
 
+    @ParameterizedTest
+    @CsvSource({"STRUCT, Struct{id=34200000}", "TEXT, 34200000", "LONG, abcd", "JSON, [34200000]"})
+    void anyOtherFormOfSuchAKeyStopsTheFeed(KeyFormat format, String key) {
+        create(MICROS, "['null','long']");
+        keys = format;
+        assertStops(new ConsumerRecord<>("t", 0, 0, bytes(key), bytes("{'op':'d'}")), "doesn't name the unit");
+    }
+
     private static String insert(String described, Object cell) {
         return "{'schema':{'fields':[{'field':'after','fields':[{'field':'v',%s}]}]},'payload':{'op':'c','after':{'id':1,'v':%s}}}"
                 .formatted(described, cell);
@@ -124,7 +133,7 @@ class ChangeEventsTest {
                         new FlagCheck(dataset, WriteRules.WHOLE_ROWS, false),
                         List.of(),
                         null,
-                        KeyFormat.JSON,
+                        keys,
                         debezium ? new ChangeEvents(confirmed) : null,
                         (_, _) -> {})
                 .decode(message)

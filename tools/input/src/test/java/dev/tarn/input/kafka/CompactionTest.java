@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Push;
@@ -40,6 +41,7 @@ class CompactionTest implements Compaction.Source {
     private long end;
     private boolean onlyMarkers;
     private boolean skipsTombstones;
+    private Runnable afterStart = () -> {};
     private WriteRules rules = WriteRules.WHOLE_ROWS;
     private Confirmed confirmed = Confirmed.NONE;
     private long lastMessageMs;
@@ -81,6 +83,31 @@ class CompactionTest implements Compaction.Source {
                 .actual()
                 .getMessage());
         assertHole(start(true, NOW)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(value = "H2024", failsWith = "which the feed skips")
+    void aFirstLoadThatSkipsTombstonesPassesHolesFromBeforeIt() {
+        skipsTombstones = true;
+        end = 12;
+        dataset.setStreamed(false);
+        afterStart = () -> dataset.setStreamed(true);
+        assertHole(start(false, 0)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(value = "S604", failsWith = "Expecting actual not to be null")
+    void aRewoundFeedStopsThoughTheMessageBeforeAnOldHoleWasDatedAhead() {
+        // It was sent at OLD.
+        lastMessageMs = RECENT;
+        assertHole(start(true, 0)).hasMessageContaining("Deletes may have been missed");
+    }
+
+    @Test
+    @KnownBug(value = "S1023", failsWith = "Expecting actual not to be null")
+    void aHoleStopsAFeedThatNeverSawItsTopicCompacted() {
+        keeps = Compaction.Keeps.ALL;
+        assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
     }
 
     @Test
@@ -168,6 +195,7 @@ class CompactionTest implements Compaction.Source {
                 new Incidents(confirmed, () -> List.of(era), () -> List.of(12L)));
         compaction.note(feed, Map.of(new TopicPartition("t", 0), end));
         compaction.recall(feed.build());
+        afterStart.run();
         PartitionProgress progress = new PartitionProgress(start, compaction.coveredUntilMs(start.committed()));
         progress.polled(new ConsumerRecord<>("t", 0, 11, "key", "value"));
         return assertThatCode(() -> progress.checkHoles(hole -> compaction.check(new TopicPartition("t", 0), hole)));
