@@ -207,7 +207,7 @@ public final class AsOf {
                 ? Cut.logTime(client, dataset)
                         .thenApply(now -> Exported.newBuilder().setEventsUnknownBeforeMs(now.toEpochMilli()))
                 : CompletableFuture.completedFuture(
-                        exported.toBuilder().clearUnservedColumns().clearEnds());
+                        exported.toBuilder().clearUnservedColumns().clearNorms().clearEnds());
     }
 
     /** Right only if the job's input has every write from before the cut, which a lake that lags doesn't. It needs no clock. */

@@ -53,9 +53,9 @@ final class CountedJobs {
         return (patch ? next.setPatches(counted) : next.setFullPushes(counted)).build();
     }
 
-    /** What the manifest of a backup's push says. */
-    Manifest.Counted unchanged() {
-        return known;
+    /** What the manifest of a backup's push says. The dataset knows better than its backup, unless it was made anew. */
+    Manifest.Counted after(Manifest.Counted ofBackup) {
+        return known.getChanges() > 0 ? known : ofBackup;
     }
 
     private boolean isDue() {

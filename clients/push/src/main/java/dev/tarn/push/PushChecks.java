@@ -1,15 +1,20 @@
 package dev.tarn.push;
 
+import com.google.common.collect.Sets;
 import dev.tarn.client.Internal;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.ColumnPaths;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Schemas;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +69,25 @@ public final class PushChecks {
             schemas.requireShown();
         }
         flag = deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, declared);
+    }
+
+    /** What the next push is held to over this one, for a backup to hand on. Its own rows have what the stream filled, too. */
+    public static Manifest norms(Dataset dataset, long pushId) {
+        Manifest pushed = States.pushBeneath(dataset, pushId)
+                .orElse(Push.getDefaultInstance())
+                .getManifest();
+        Schemas schemas = DatasetCodec.of(dataset).schemas();
+        return Manifest.newBuilder()
+                .setSchemaId(pushed.getSchemaId())
+                .addAllFilledPercents(pushed.getFilledPercentsList())
+                .addAllPartlyLackedColumns(
+                        schemas.currentId() == 0
+                                ? Set.of()
+                                : Sets.difference(
+                                        ColumnPaths.lackedInPartBy(pushed, schemas),
+                                        ColumnPaths.lackedBy(pushed, schemas)))
+                .setCounted(new CountedJobs(dataset, false).after(Manifest.Counted.getDefaultInstance()))
+                .build();
     }
 
     /** The dataset with the schemas that the push adds. */

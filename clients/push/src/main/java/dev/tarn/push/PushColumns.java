@@ -6,8 +6,10 @@ import static dev.tarn.records.ColumnPaths.lacking;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
@@ -16,8 +18,10 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.ColumnPaths;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.FilledCells;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +56,8 @@ public final class PushColumns {
 
     private final Set<String> unservedInExport = new TreeSet<>();
     private final Set<String> handedOn = new TreeSet<>();
+    private List<Integer> handedOnPercents = List.of();
+    private boolean patch;
     private Manifest inputSigns = Manifest.getDefaultInstance();
     private final Consumer<List<String>> requireUnstreamed;
     /** Those that have passed that check, which reads the log. */
@@ -66,6 +72,11 @@ public final class PushColumns {
         this.before = before;
         this.known = DatasetCodec.of(before).schemas();
         this.planned = DatasetCodec.of(planned).schemas();
+    }
+
+    /** No share of nulls is checked in a patch, so none of its files may lack a column that some of the full push's had. */
+    void ofPatch() {
+        patch = true;
     }
 
     /** Refuses an input that lacks a served column, unless that is confirmed. The map gives each input's name. */
@@ -168,7 +179,9 @@ public final class PushColumns {
         }
         List<Set<String>> lacked = pushes.stream()
                 .map(push -> States.pushBeneath(before, push)
-                        .map(beneath -> lackedBy.apply(beneath.getManifest(), known))
+                        .map(beneath -> patch && !beneath.getPatch()
+                                ? ColumnPaths.lackedBy(beneath.getManifest(), known)
+                                : lackedBy.apply(beneath.getManifest(), known))
                         .orElse(Set.of()))
                 .toList();
         return paths.stream()
@@ -189,11 +202,25 @@ public final class PushColumns {
         unservedInExport.addAll(paths);
     }
 
-    /** For a backup, which stands in for the served push when the next is compared with it. */
-    public void keepPartlyLacked() {
-        if (known.currentId() != 0) {
-            States.pushBeneath(before, States.currentVersion(before).getPushId())
-                    .ifPresent(served -> handedOn.addAll(ColumnPaths.lackedInPartBy(served.getManifest(), known)));
+    /**
+     * For a backup, which stands in for its version's push when the next is compared with it. Without that push's shares, as in a backup
+     * of release 0.6.0, its own rows are the norm.
+     */
+    public void handOn(Manifest norms) {
+        if (known.currentId() == 0) {
+            return;
+        }
+        Manifest partly = norms.getSchemaId() > 0
+                ? norms
+                : States.pushBeneath(before, States.currentVersion(before).getPushId())
+                        .orElse(Push.getDefaultInstance())
+                        .getManifest();
+        handedOn.addAll(ColumnPaths.lackedInPartBy(partly, known));
+        if (norms.getFilledPercentsCount() > 0) {
+            handedOnPercents = Arrays.stream(FilledCells.inNewest(
+                            planned, norms.getSchemaId(), Longs.toArray(norms.getFilledPercentsList())))
+                    .mapToObj(Math::toIntExact)
+                    .toList();
         }
     }
 
@@ -219,7 +246,8 @@ public final class PushColumns {
                 .addAllPartlyLackedColumns(inPart.stream().limit(MAX_LISTED).toList())
                 .mergeFrom(inputSigns)
                 .setSchemaId(planned.currentId())
-                .addAllFilledPercents(shares(results).percents())
+                .addAllFilledPercents(
+                        handedOnPercents.isEmpty() ? shares(results).percents() : handedOnPercents)
                 .addAllLackedColumns(lacked.stream().limit(MAX_LISTED).toList())
                 .build();
     }

@@ -109,6 +109,7 @@ public final class PushJob {
     private volatile @Nullable PushColumns columns;
     private volatile ExpectedRows expected = ExpectedRows.ANY;
     private volatile Count count = Count.NONE;
+    private volatile Manifest.Counted ofBackup = Manifest.Counted.getDefaultInstance();
     private final CountedJobs countedJobs;
 
     /** What shows that the input has its end. */
@@ -308,7 +309,7 @@ public final class PushJob {
                                 .build())
                 .thenApply(begun -> {
                     PushJob job = new PushJob(client, begun, id, target.erased());
-                    job.noteBackup();
+                    job.noteBackup(Manifest.Counted.getDefaultInstance());
                     deltas = job;
                     job.keepAlive();
                     return job;
@@ -340,6 +341,9 @@ public final class PushJob {
         States.requireLabelKept(dataset, push, confirmed);
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
+        if (target.patch()) {
+            checked.ofPatch();
+        }
         checked.check(inputs, confirmed);
         columns = checked;
         countCells(plan.dataset());
@@ -415,7 +419,8 @@ public final class PushJob {
 
     /** A backup's own end shows that it is whole. */
     @Internal
-    public void noteBackup() {
+    public void noteBackup(Manifest.Counted counted) {
+        ofBackup = counted;
         count = Count.OF_A_BACKUP;
     }
 
@@ -448,7 +453,7 @@ public final class PushJob {
     /** The manifest with what the next push is held to. */
     private Manifest describe(Manifest manifest, Collection<TaskResult> results) {
         Manifest.Counted counted =
-                count == Count.OF_A_BACKUP ? countedJobs.unchanged() : countedJobs.after(count == Count.OF_THE_JOB);
+                count == Count.OF_A_BACKUP ? countedJobs.after(ofBackup) : countedJobs.after(count == Count.OF_THE_JOB);
         Manifest whole = counted.getChanges() == 0
                 ? manifest
                 : manifest.toBuilder().setCounted(counted).build();

@@ -261,6 +261,9 @@ class AsOfIT {
         assertThat(refusal(old, scores("id,n,score", ",3,"))).contains("null-share@2");
         assertThat(refusal(old, scores("id,n", ",3"))).contains("missing-column@2");
         assertThat(refusal(old, scores("id,n,scores", ",3,5"))).contains("missing-column@2");
+        String none = Files.writeString(dir.resolve("none.csv"), "id,n,score\n").toString();
+        assertThat(refusal(none, scores("id,n", ",3"), "--patch", "--as-of=" + cluster.cut(name)))
+                .contains("missing-column@2");
         push(old, scores("id,n", ",3"), "--confirm=missing-column@2");
         push(old, scores("id,n", ",4"));
     }
@@ -287,6 +290,26 @@ class AsOfIT {
         }
         assertThat(refusal(scores("id,score", ","), "--as-of=" + cut, "--expect-rows=200"))
                 .contains("null-share@3");
+    }
+
+    /** H2021 and W2022. */
+    @Test
+    void aDatasetThatIsMadeAnewFromItsBackupHoldsItsJobToWhatItDid() throws IOException {
+        create("asof-norms");
+        push(scores("id,score,seen", ",5,1"), "--expect-rows=200");
+        push(scores("id,score,seen", ",5,"), "--expect-rows=200", "--confirm=null-share@1");
+        cluster.tarn("write", name, scores("id,seen", ",1"), "--merge");
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("export", name, backup);
+        cluster.tarn("dataset", "delete", name, "--confirm");
+        cluster.tarn("dataset", "restore", backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+
+        String cut = "--as-of=" + cluster.cut(name);
+        assertThat(refusal(scores("id,score,seen", ",5,"), cut)).contains("no-count@");
+        assertThat(refusal(scores("id,score,seen", ",,"), cut, "--expect-rows=200"))
+                .contains("column: 'score'");
+        push(scores("id,score,seen", ",5,"), cut, "--expect-rows=200");
     }
 
     @Test

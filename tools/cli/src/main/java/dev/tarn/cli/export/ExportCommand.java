@@ -34,6 +34,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.rules.Patches;
 import dev.tarn.protocol.rules.PushSchemas;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.PushChecks;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.feed.TopicReads;
 import dev.tarn.status.DatasetRows;
@@ -170,6 +171,9 @@ public final class ExportCommand extends Subcommand {
         Version version = Patches.floor(dataset, States.currentVersion(dataset), true);
         Exported.Builder age = age(client.admin().state(), dataset, version);
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
+        if (ExportFile.isBackup(file)) {
+            age.setNorms(PushChecks.norms(dataset, version.getPushId()));
+        }
         if (ExportFile.isBackup(file) || ExportFile.isAvro(file)) {
             TopicReads.ask(client.admin(), dataset).ifPresent(age.getWritesBuilder()::setTopics);
         }

@@ -244,8 +244,9 @@ public final class FilePush {
 
     private PushResult restore(BackupRows rows, InputFiles files, Inheritance erasures, PushJob.Option... options) {
         PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
-        job.noteBackup();
-        columns.keepPartlyLacked();
+        Manifest norms = files.exported().orElse(Exported.getDefaultInstance()).getNorms();
+        job.noteBackup(norms.getCounted());
+        columns.handOn(norms);
         columns.noteInput(InputEnds.served(job.dataset(), false));
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
         await(job.compress(compression, rows::sample));
