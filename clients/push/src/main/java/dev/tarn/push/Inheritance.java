@@ -182,7 +182,9 @@ public final class Inheritance {
             if (bringsAny || !isDenial(e)) {
                 throw explained(e);
             }
-            // With nothing to erase, the right to write is enough.
+            // With nothing to erase, the right to write is enough. What those datasets erase later still stops the
+            // load.
+            unproven.addAll(sources);
             sources.clear();
             check(doubted);
         }

@@ -60,6 +60,22 @@ class LostErasuresTest {
         });
     }
 
+    /** S1973. Nobody reports the loss then. */
+    @Test
+    void aDatasetIsNotDeletedOverALossWhileAllItsReplicasAreDown() {
+        Quiet.play(quiet -> {
+            eraseAndLose(quiet, 2_000);
+            quiet.servers().forEach(SimNode::crash);
+            quiet.runFor(20_000);
+            assertThatThrownBy(() -> remake(quiet)).hasStackTraceContaining("The dataset is not deleted");
+
+            quiet.servers().forEach(SimNode::start);
+            quiet.runFor(15_000);
+            remake(quiet);
+            assertThat(quiet.tryPut(1, 10, null).failure()).hasMessageContaining("--take-over");
+        });
+    }
+
     /** Replicas that know an erasure of a dataset without a ledger are what a loss of the control log's end leaves. */
     @Test
     void replicasAreAskedThoughTheControlStateKnowsNoLedger() {

@@ -372,6 +372,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                         loop,
                         log,
                         new Janitor(term, loop, log, admin, auditor, marker, new LedgerKeeper(term, erasures)),
+                        erasures,
                         budget,
                         spread,
                         servers);

@@ -62,6 +62,14 @@ final class ErasureWitnesses {
         return silent;
     }
 
+    /** Whether some partition has replicas, and none is up. */
+    boolean anyPartitionIsDown() {
+        return IntStream.range(0, Partitions.count(dataset))
+                .mapToObj(this::replicas)
+                .anyMatch(all -> !all.isEmpty()
+                        && all.stream().noneMatch(server -> server.getUp() && States.alive(state, server.getRegion())));
+    }
+
     /** Gives every erasure of every replica and rewrite to the action, on any thread. */
     CompletableFuture<?> list(Consumer<KeyPrint> action) {
         List<Push> rewrites = States.storedPushes(dataset).stream()

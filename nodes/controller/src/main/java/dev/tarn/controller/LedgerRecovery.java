@@ -22,6 +22,7 @@ import dev.tarn.protocol.control.States;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -47,10 +48,31 @@ record LedgerRecovery(Erasures erasures) {
                         erasures.world().loop());
     }
 
-    /** The same for a deletion, which must work on a full log too. */
+    /** The same for a deletion, after which nobody can be asked. Only living replicas report a loss, so it also asks where none lives. */
     CompletableFuture<Void> runBeforeDeletion(Command deletion) {
-        return runIfDamaged(deletion.getDatasetId())
-                .exceptionally(_ -> ErasureReport.getDefaultInstance())
+        ClusterState state = erasures.control().state();
+        return States.dataset(state, deletion.getDatasetId())
+                .filter(dataset -> dataset.hasLedger()
+                        && new ErasureWitnesses(erasures.world(), state, dataset).anyPartitionIsDown())
+                .map(this::run)
+                .orElseGet(() -> runIfDamaged(deletion.getDatasetId()))
+                .exceptionally(failure -> {
+                    // It must work on a full log too.
+                    if (!deletion.getWithoutList()
+                            .containsAll(state.getRegionsMap().keySet())) {
+                        throw new TarnException(
+                                ErrorCode.CONFLICT,
+                                "The dataset is not deleted, because the log may have lost erasures, and they could not be recovered: "
+                                        + TarnException.from(failure).getMessage()
+                                        + ". Try again once the log has room and works. To delete it without them, add --without "
+                                        + String.join(
+                                                ",",
+                                                new TreeSet<>(
+                                                        state.getRegionsMap().keySet()))
+                                        + ", and then repeat the erasures of the lost period");
+                    }
+                    return ErasureReport.getDefaultInstance();
+                })
                 .thenAcceptAsync(
                         report -> requireNamed(report.getWaitingForList(), deletion, "The dataset is not deleted"),
                         erasures.world().loop());

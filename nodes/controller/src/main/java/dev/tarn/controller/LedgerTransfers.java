@@ -30,6 +30,7 @@ import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -96,12 +97,46 @@ record LedgerTransfers(Erasures erasures) {
                     .filter(push -> trial
                             ? PushState.of(push) == PushState.HELD
                             : PushState.of(push).awaitsUser())
-                    .forEach(push -> push.getOmitsOfMap().keySet().stream()
-                            .filter(source -> trial || !push.getInheritsList().contains(source))
-                            .filter(source -> !dataset.getSettledLedgersList().contains(source))
-                            .forEach(source -> checks.add(requireOmitted(dataset, push, source))));
+                    .forEach(push -> checks.add(laterErasures(dataset, push, trial)
+                            .thenAccept(found -> found.ifPresent(later -> {
+                                throw new TarnException(
+                                        ErrorCode.CONFLICT,
+                                        later.describe("The push stays held. Abort it and push again, or"));
+                            }))));
         }
         return StreamMarks.all(checks);
+    }
+
+    /** Whether {@link #objectionToServing} has anything to look at. A takeover begins only after that. */
+    static boolean hasSources(Push push) {
+        return push.getOmitsOfCount() > 0 && !push.hasTakeoverHeartbeats();
+    }
+
+    /** For the moment at which a loaded push would be served, whoever has asked for that. */
+    CompletableFuture<Optional<String>> objectionToServing(Dataset dataset, Push push) {
+        return laterErasures(dataset, push, !push.getCanaryRegion().isEmpty())
+                .thenApply(found -> found.map(later -> later.describe(
+                        "Nothing was served. Push again, with --hold if that keeps happening, or first")));
+    }
+
+    /** Those that the push would serve, since it neither has left them out nor takes them over. */
+    private record LaterErasures(String dataset, long source, long count) {
+        String describe(String outcome) {
+            return ("The exported dataset has erased %,d more keys or prefixes since the push to %s began, and the push may have their rows."
+                            + " %4$s erase those keys here for good with `tarn erase %2$s --take-over %3$s`."
+                            + " If they are other members, run `tarn erase %2$s --leave %3$s`")
+                    .formatted(count, dataset, OtherLedgers.spell(source), outcome);
+        }
+    }
+
+    private CompletableFuture<Optional<LaterErasures>> laterErasures(Dataset dataset, Push push, boolean trial) {
+        return StreamMarks.all(push.getOmitsOfMap().keySet().stream()
+                        .filter(source -> trial || !push.getInheritsList().contains(source))
+                        .filter(source -> !dataset.getSettledLedgersList().contains(source))
+                        .map(source -> laterErasures(dataset, push, source))
+                        .toList())
+                .thenApply(
+                        each -> each.stream().filter(later -> later.count > 0).findFirst());
     }
 
     private static boolean isTrial(Command command) {
@@ -129,7 +164,7 @@ record LedgerTransfers(Erasures erasures) {
                 .toList();
     }
 
-    private CompletableFuture<Void> requireOmitted(Dataset dataset, Push push, long source) {
+    private CompletableFuture<LaterErasures> laterErasures(Dataset dataset, Push push, long source) {
         ErasedKeys.Builder later = new ErasedKeys.Builder();
         return erasures.read(source, entries -> {
                     entries.stream()
@@ -139,17 +174,8 @@ record LedgerTransfers(Erasures erasures) {
                     return completedFuture(true);
                 })
                 .thenCompose(_ -> erasures.keys(dataset.getId()))
-                .thenAccept(own -> {
-                    long shown = later.build().countBeyond(own);
-                    if (shown > 0) {
-                        throw new TarnException(
-                                ErrorCode.CONFLICT,
-                                ("The exported dataset has erased %,d more keys or prefixes since the push to %s began, and the push may have their rows."
-                                                + " The push stays held. Abort it and push again, or erase those keys here for good with `tarn erase %2$s --take-over %3$s`."
-                                                + " If they are other members, run `tarn erase %2$s --leave %3$s`")
-                                        .formatted(shown, dataset.getSpec().getName(), OtherLedgers.spell(source)));
-                    }
-                });
+                .thenApply(own -> new LaterErasures(
+                        dataset.getSpec().getName(), source, later.build().countBeyond(own)));
     }
 
     private CompletableFuture<Void> requireIntact(Dataset dataset, long ledger) {

@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
@@ -13,6 +14,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.Groups;
 import dev.tarn.protocol.rules.GrowthRules;
 import dev.tarn.protocol.rules.KeptVersions;
 import dev.tarn.protocol.rules.PushSchemas;
@@ -20,8 +22,12 @@ import dev.tarn.protocol.rules.VersionHolds;
 import dev.tarn.protocol.rules.VersionRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.SchemaJoin;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +41,15 @@ final class Pushes {
 
     private final Term term;
     private final ControlLog log;
+    private final Erasures erasures;
     private Map<Long, Touch> touches = new HashMap<>();
 
     private record Touch(long offset, long seenMs) {}
 
     private record Job(String action, long id) {}
 
-    Pushes(Term term, ControlLog log) {
+    Pushes(Term term, ControlLog log, Erasures erasures) {
+        this.erasures = erasures;
         this.term = term;
         this.log = log;
     }
@@ -69,16 +77,42 @@ final class Pushes {
                 } else if (push.getStage() == Push.Stage.SEALED && PushSchemas.outdated(dataset, push)) {
                     joinSchemas(dataset, push);
                 } else if (VersionRules.mayActivate(state, dataset, push)) {
-                    Activate.Builder activate = Activate.newBuilder()
-                            .setDataset(dataset.getSpec().getName())
-                            .setPushId(push.getId());
-                    term.once(
-                            new Job("activate", push.getId()),
-                            () -> term.decide(Decision.newBuilder().setActivate(activate)));
+                    term.once(new Job("activate", push.getId()), () -> activate(state, dataset, push));
                 }
             }
         }
         touches = writing;
+    }
+
+    /** An exported dataset may have erased keys while this push, or one that was released with it, was loaded. */
+    private CompletableFuture<?> activate(ClusterState state, Dataset dataset, Push push) {
+        Decision.Builder activation = Decision.newBuilder()
+                .setActivate(Activate.newBuilder()
+                        .setDataset(dataset.getSpec().getName())
+                        .setPushId(push.getId()));
+        List<CompletableFuture<Optional<Command.Builder>>> abortions = new ArrayList<>();
+        Groups.together(state, dataset, push).forEach((name, each) -> {
+            Dataset member = state.getDatasetsOrThrow(name);
+            if (LedgerTransfers.hasSources(each)) {
+                abortions.add(new LedgerTransfers(erasures)
+                        .objectionToServing(member, each)
+                        .thenApply(objection -> objection.map(reason -> abortion(
+                                member,
+                                each.getId(),
+                                PushFailure.newBuilder().setMessage(reason).build()))));
+            }
+        });
+        if (abortions.isEmpty()) {
+            return term.decide(activation);
+        }
+        return StreamMarks.all(abortions)
+                .thenComposeAsync(
+                        found -> found.stream()
+                                .flatMap(Optional::stream)
+                                .findFirst()
+                                .map(term::command)
+                                .orElseGet(() -> term.decide(activation)),
+                        erasures.world().loop());
     }
 
     /** Gives the push a schema with both its new columns and those that have been shown meanwhile. */

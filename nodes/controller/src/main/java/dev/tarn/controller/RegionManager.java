@@ -90,6 +90,7 @@ final class RegionManager {
             Loop loop,
             ControlLog log,
             Janitor janitor,
+            Erasures erasures,
             RebuildBudget budget,
             Spread spread,
             List<String> expectedServers) {
@@ -105,7 +106,7 @@ final class RegionManager {
         membership = new Membership(term.region(), startedMs);
         replicas = new ReplicaWatch(term.region(), membership, startedMs);
         progress = new Progress(term.region(), membership);
-        pushes = new Pushes(term, log);
+        pushes = new Pushes(term, log, erasures);
         hugePrefixes = new HugePrefixes(term.region(), membership);
         horizons = new HorizonKeeper(term.region(), membership);
         this.janitor = janitor;

@@ -306,7 +306,7 @@ public final class Groups {
     }
 
     /** By dataset: the pushes that are served in one record with this one, itself included. */
-    static Map<String, Push> together(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Push push) {
+    public static Map<String, Push> together(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Push push) {
         return push.getTogetherCount() == 0 || dataset.getGroup().isEmpty()
                 ? Map.of(name(dataset), push)
                 : find(members(state, dataset.getGroup()), push.getTogetherList());

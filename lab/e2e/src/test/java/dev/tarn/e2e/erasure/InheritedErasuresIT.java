@@ -1,19 +1,26 @@
 package dev.tarn.e2e.erasure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedLedger;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.control.OtherLedgers;
+import dev.tarn.push.AsOf;
 import dev.tarn.push.ExportMark;
+import dev.tarn.push.Inheritance;
+import dev.tarn.push.PushJob;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +186,38 @@ class InheritedErasuresIT {
                 ledgerIn(cluster.run("activate", "held-lines").stderr()));
         cluster.tarn("activate", "held-lines");
         assertThat(served("held-lines")).isEqualTo("cd");
+    }
+
+    /** S1971. */
+    @Test
+    void aPushThatIsNotHeldIsAbortedForKeysThatItsSourceErasedMeanwhile() throws IOException {
+        cluster.tarn("erase", load("busy-lines"), "a", "--only");
+        String lines = export("busy-lines", "jsonl");
+        create("late-lines");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east");
+                InputStream text = Files.newInputStream(Path.of(lines))) {
+            PushJob job = TarnClient.await(PushJob.begin(client, "late-lines", AsOf.DEFAULT, 0));
+            job.inherit(Inheritance.of(
+                    client, job.dataset(), List.of(ExportMark.inJsonLines(text).orElseThrow()), false, Confirmed.NONE));
+            cluster.tarn("erase", "busy-lines", "b", "--only");
+
+            String refusal = catchThrowable(() -> TarnClient.await(job.commit(List.of(), PushJob.Option.UNCHECKED)))
+                    .getMessage();
+            assertThat(refusal).contains("has erased 1 more", "Nothing was served");
+            cluster.tarn("erase", "late-lines", "--take-over", ledgerIn(refusal));
+        }
+        cluster.tarn("push", "late-lines", lines);
+        assertThat(served("late-lines")).isEqualTo("cd");
+    }
+
+    @Test
+    @KnownBug(value = "S1971", failsWith = "a key that its source erased")
+    void heldJsonLinesWaitForTheFirstErasureOfTheirDatasetToo() throws IOException {
+        cluster.tarn("push", create("held-early"), export(load("early-lines"), "jsonl"), "--hold");
+        cluster.tarn("erase", "early-lines", "a", "--only");
+        assertThat(cluster.run("activate", "held-early").stderr())
+                .as("a key that its source erased")
+                .contains("has erased 1 more");
     }
 
     @Test

@@ -243,6 +243,24 @@ class SecurityIT {
         }
     }
 
+    /** S1970. */
+    @Test
+    void aWritersHeldExportStillAnswersToItsDatasetsErasures(@TempDir Path dir) throws IOException {
+        String export = dir.resolve("source.avro").toString();
+        cluster.tarn("dataset", "create", "ads.source", "--key=member", "--partitions=1");
+        cluster.tarn("dataset", "create", "ads.copy", "--key=member", "--partitions=1");
+        cluster.tarn(
+                "push",
+                "ads.source",
+                Files.writeString(dir.resolve("rows.jsonl"), "{\"member\":1,\"n\":2}\n")
+                        .toString());
+        cluster.tarn("export", "ads.source", export);
+        cluster.tarn("--user=writer", "push", "ads.copy", export, "--hold");
+        cluster.tarn("erase", "ads.source", "1", "--only");
+
+        assertThat(cluster.run("activate", "ads.copy").stderr()).contains("has erased 1 more");
+    }
+
     /** H1937 and H1939. */
     @Test
     void aDatasetsOwnAdminRestoresItUnderAQuotaAndAfterItsDeletion(@TempDir Path dir) throws IOException {
