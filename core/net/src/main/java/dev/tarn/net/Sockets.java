@@ -47,7 +47,7 @@ public final class Sockets {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
                 return new SingleThreadIoEventLoop(this, executor, handlers) {
-                    /** Netty would shut the loop down. */
+                    // Netty would shut the loop down.
                     @Override
                     protected void run() {
                         HeapShortages.outlast(super::run);

@@ -217,11 +217,6 @@ final class EncodedWrites {
         return keyHashes[index];
     }
 
-    /** The caller must not change them. */
-    long[] keyHashes() {
-        return keyHashes;
-    }
-
     /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
     private void checkOrder(StreamRecord record, DatasetCodec codec) {
         String column = dataset.getSpec().getOrderBy();

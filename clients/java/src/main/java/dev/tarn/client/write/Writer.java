@@ -1,6 +1,5 @@
 package dev.tarn.client.write;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.Lifetime;
@@ -36,11 +35,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +60,11 @@ public final class Writer {
             Log.@Nullable Ends positions) {
         /** The encoder holds the caller's own writes, which can take many times what the queue counts for them. */
         Request encoded() {
-            return new Request(name, List.of(), NO_ENCODER, session, lastRefusal, caller, way, positions);
+            return new Request(name, List.of(), unused -> List.of(), session, lastRefusal, caller, way, positions);
         }
     }
 
     private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
-    private static final Function<Dataset, List<Write>> NO_ENCODER = dataset -> List.of();
     private static final int PACKERS = 64;
 
     /** The quota may be raised meanwhile. */
@@ -99,7 +99,7 @@ public final class Writer {
         plain = Way.plain(log);
         this.control = control;
         this.commands = commands;
-        callers = new CallerOrder(loop);
+        callers = new CallerOrder(loop, lifetime);
         losses = new LossNews(loop, log, control, lifetime);
         queue = new WriteQueue(
                 loop,
@@ -128,18 +128,7 @@ public final class Writer {
             Session session,
             RemoteCaller caller,
             Log.Ends positions) {
-        Request request =
-                new Request(name, List.of(), encoder, session, caller::refusalIfGone, caller, plain, positions);
-        return submitUntilSent(request, caller, loop.nowMs() + WriteQueue.PATIENCE_MS);
-    }
-
-    @SuppressWarnings("ReferenceEquality") // Only that instance says that the batch was held back.
-    private CompletableFuture<WriteResult> submitUntilSent(Request request, RemoteCaller caller, long deadlineMs) {
-        return submit(request)
-                .thenCompose(result -> result.failure() == CallerOrder.HELD_BACK && loop.nowMs() < deadlineMs
-                        ? lifetime.bound(callers.sighting(caller, deadlineMs))
-                                .thenCompose(unused -> submitUntilSent(request, caller, deadlineMs))
-                        : completedFuture(result));
+        return submit(new Request(name, List.of(), encoder, session, caller::refusalIfGone, caller, plain, positions));
     }
 
     /** For a sequence. {@code inTurn} is asked once nothing else keeps the batch from the log, and may refuse it */
@@ -216,6 +205,7 @@ public final class Writer {
     public void close() {
         gatherer.close();
         queue.close();
+        callers.close();
     }
 
     private @Nullable Dataset known(String name) {
@@ -380,14 +370,14 @@ public final class Writer {
             }
         };
         RemoteCaller caller = request.caller();
-        if (refusal == null && caller == null) {
+        Consumer<TarnException> refuse =
+                cause -> IntStream.range(0, writes.size()).forEach(index -> ends.ended(index, -1, cause));
+        if (refusal != null) {
+            refuse.accept(refusal);
+        } else if (caller == null) {
             appendAll(writes, request, via, ends);
-        } else if (refusal != null
-                || !callers.sendUnlessOvertaken(
-                        requireNonNull(caller), writes, () -> appendAll(writes, request, via, ends))) {
-            for (int i = 0; i < writes.size(); i++) {
-                ends.ended(i, -1, refusal != null ? refusal : CallerOrder.HELD_BACK);
-            }
+        } else {
+            callers.submit(caller, writes, () -> appendAll(writes, request, via, ends), refuse);
         }
         return outcomes.result;
     }
@@ -428,7 +418,7 @@ public final class Writer {
         private final ObjIntConsumer<WriteResult> each;
 
         Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
-            request = new Request(name, List.of(), NO_ENCODER, null, NO_REFUSAL, null, plain, null);
+            request = new Request(name, List.of(), unused -> List.of(), null, NO_REFUSAL, null, plain, null);
             this.encoded = encoded;
             this.each = each;
         }

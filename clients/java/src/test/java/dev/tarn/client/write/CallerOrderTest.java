@@ -70,6 +70,21 @@ class CallerOrderTest {
         assertThat(cluster.await(held)).hasSize(1);
     }
 
+    /** S2050. */
+    @Test
+    void itsCallersLaterWritesStayBehindIt() {
+        var held = put(doubted, 1);
+        var otherKey = put(doubted, 2);
+        cluster.loop.runFor(500);
+        assertThat(otherKey).isNotDone();
+
+        doubted.thereMs = null;
+        var later = put(doubted, 1);
+        assertThat(cluster.await(later).get(0))
+                .isGreaterThan(cluster.await(held).get(0));
+        assertThat(cluster.await(otherKey)).hasSize(1);
+    }
+
     @Test
     void itIsRefusedInTimeIfItsCallerIsNeverSeen() {
         var held = put(doubted, 1);

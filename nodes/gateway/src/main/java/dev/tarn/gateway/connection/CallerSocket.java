@@ -109,7 +109,7 @@ public class CallerSocket implements RemoteCaller {
     @Override
     public long doubtMs() {
         long judged = judgedBytes;
-        long doubtMs = hiddenClose.doubtMs(TcpCounters.receivedBytes(channel) - judged);
+        long doubtMs = hiddenClose.doubtMs(() -> TcpCounters.receivedBytes(channel) - judged);
         EpollTcpInfo info = hasUnreadTls() ? info() : null;
         return info == null ? doubtMs : Math.max(doubtMs, info.lastDataRecv() + TICK_MS);
     }

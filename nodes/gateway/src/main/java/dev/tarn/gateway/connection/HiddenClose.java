@@ -1,6 +1,7 @@
 package dev.tarn.gateway.connection;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Tells for how long a caller's close may have been hidden. A close travels behind all that the caller has sent, so the kernel
@@ -56,8 +57,8 @@ final class HiddenClose {
     }
 
     /** @param unjudgedBytes what the kernel has taken since {@link #isBacklogNew} was last heeded, which may be the start of one */
-    synchronized long doubtMs(long unjudgedBytes) {
-        if (!backlog && unjudgedBytes < BACKLOG_BYTES) {
+    synchronized long doubtMs(LongSupplier unjudgedBytes) {
+        if (!backlog && unjudgedBytes.getAsLong() < BACKLOG_BYTES) {
             return 0;
         }
         long nowNanos = System.nanoTime();
