@@ -45,6 +45,11 @@ final class ReadRight implements Transport {
         return watched(call, servers.call(address, call, timeoutMs, room));
     }
 
+    @Override
+    public CompletableFuture<Reply> transfer(String address, Call call, long silenceMs, byte[] room) {
+        return watched(call, servers.transfer(address, call, silenceMs, room));
+    }
+
     private CompletableFuture<Reply> watched(Call call, CompletableFuture<Reply> reply) {
         if (call.hasFetchStream()) {
             reply.whenComplete((_, failure) -> {

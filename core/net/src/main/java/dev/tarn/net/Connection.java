@@ -70,6 +70,11 @@ final class Connection {
 
     private long silentSinceMs = NOT_WAITING;
 
+    /** When bytes of a large reply last arrived, and when that reply was asked for. */
+    private long partArrivedMs = Long.MIN_VALUE;
+
+    private long partAskedMs;
+
     Connection(
             String address, String clusterId, @Nullable Tls tls, HostNames hostNames, EventLoop loop, int keepAliveMs) {
         this.keepAliveMs = keepAliveMs;
@@ -298,6 +303,7 @@ final class Connection {
         outbox.removeIf(expire);
         List<Integer> expiredIds = new ArrayList<>();
         for (IntObjectMap.PrimitiveEntry<Request<?>> entry : awaited.entries()) {
+            entry.value().sawBytes(partArrivedMs, partAskedMs);
             if (expire.test(entry.value())) {
                 expiredIds.add(entry.key());
             } else {
@@ -307,9 +313,14 @@ final class Connection {
         expiredIds.forEach(awaited::remove);
         if (!expired.isEmpty()) {
             TarnException failure = unavailable("no answer in time");
+            // The node would still send the replies that were given up, ahead of those that are asked for next.
+            boolean onlyDeadTransfers =
+                    !expiredIds.isEmpty() && awaited.isEmpty() && expired.stream().allMatch(request -> request.isTransfer);
             expired.forEach(request -> request.completeExceptionally(failure));
             silentSinceMs = Math.min(silentSinceMs, nowMs);
-            if (nowMs - silentSinceMs > SILENCE_LIMIT_MS && connecting != null && connecting.isDone()) {
+            if ((onlyDeadTransfers || nowMs - silentSinceMs > SILENCE_LIMIT_MS)
+                    && connecting != null
+                    && connecting.isDone()) {
                 drop(connecting.channel(), failure);
             }
         }
@@ -384,6 +395,13 @@ final class Connection {
             Request<?> request = awaited.get(id);
             byte[] room = request == null ? null : request.room;
             return room != null && room.length >= length ? room : new byte[length];
+        }
+
+        @Override
+        void onPart(int id) {
+            Request<?> request = awaited.get(id);
+            partArrivedMs = ThreadLoop.clockMs();
+            partAskedMs = request == null ? Long.MIN_VALUE : request.madeMs;
         }
 
         @Override

@@ -39,6 +39,9 @@ abstract class FrameReader extends Link {
         return new byte[length];
     }
 
+    /** More of a large call's body has arrived. */
+    void onPart(int id) {}
+
     @Override
     final int heldBytes() {
         return super.heldBytes() + (partial == null ? 0 : partial.readableBytes());
@@ -97,6 +100,7 @@ abstract class FrameReader extends Link {
 
     private void assemble(Assembled body, ByteBuf in) {
         body.writeBytes(in, Math.min(in.readableBytes(), body.length - body.writerIndex()));
+        onPart(body.id);
         if (body.writerIndex() == body.length) {
             assembling = null;
             onFrame(Frames.CALL, body.id, body);

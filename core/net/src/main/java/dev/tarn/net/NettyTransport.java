@@ -97,6 +97,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Reply> transfer(String address, Call call, long silenceMs, byte[] room) {
+        Request<Reply> request = Request.of(call, silenceMs);
+        request.room = room;
+        request.isTransfer = true;
+        return connection(forCalls, address).send(request);
+    }
+
+    @Override
     public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
         return connection(forGets, address).send(Request.of(request, timeoutMs));
     }

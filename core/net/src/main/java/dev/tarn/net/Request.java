@@ -13,12 +13,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way, and the future of its reply. */
 abstract class Request<R> extends CompletableFuture<R> {
-    final long deadlineMs;
+    final long madeMs = ThreadLoop.clockMs();
+    final long timeoutMs;
+    long deadlineMs;
+    /** Whether it times out on silence, and not on duration. */
+    boolean isTransfer;
     /** For a large reply, if it fits. */
     byte @Nullable [] room;
 
     Request(long timeoutMs) {
-        deadlineMs = ThreadLoop.clockMs() + timeoutMs;
+        this.timeoutMs = timeoutMs;
+        deadlineMs = madeMs + timeoutMs;
+    }
+
+    /**
+     * Moves a transfer's deadline, since bytes of a large reply have arrived. A reply to a much later request doesn't count: it shows
+     * that this request is held up in the node, and not on the link.
+     *
+     * @param askedMs when that reply was asked for
+     */
+    final void sawBytes(long arrivedMs, long askedMs) {
+        if (isTransfer && askedMs < madeMs + timeoutMs) {
+            deadlineMs = Math.max(deadlineMs, arrivedMs + timeoutMs);
+        }
     }
 
     abstract void write(ByteBuf out, int id);

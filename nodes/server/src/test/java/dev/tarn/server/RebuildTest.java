@@ -9,6 +9,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.server.space.ServerDisk;
@@ -359,6 +360,30 @@ class RebuildTest {
         assertThat(wiped.stream().mapToDouble(TestServer::logBytes).sum() - before)
                 .as("heartbeats alone")
                 .isLessThan(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, a c, UNAVAILABLE", "a, b c, UNAVAILABLE", "c, a b, UNAVAILABLE", "b, a c, OVERLOADED"})
+    void aRebuildPassesOverNeighboursThatFailOrGiveNothing(String wiped, String sick, ErrorCode failure)
+            throws IOException {
+        List.of(sick.split(" ")).forEach(name -> rig.server(name).failsCopies = failure);
+        TestServer server = rig.server(wiped);
+        server.wipe();
+        server.start();
+        rig.loop.runUntil(200_000, () -> server.replica().getServing());
+        awaitWhole(server);
+        assertThat(server.count("base.reread.bytes")).as("while another region has the base").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aRebuildThatEveryPeerFailsComesFromTheLog(String wiped) throws IOException {
+        rig.replicas().forEach(peer -> peer.failsCopies = ErrorCode.UNAVAILABLE);
+        TestServer server = rig.server(wiped);
+        server.wipe();
+        server.start();
+        awaitWhole(server);
+        assertThat(server.count("base.reread.bytes")).isPositive();
     }
 
     @Test

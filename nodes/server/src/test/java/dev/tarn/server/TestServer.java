@@ -61,6 +61,10 @@ final class TestServer implements Transport {
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
+    /** If set, it fails each step of a copy with this, and answers probes and polls as ever. */
+    @Nullable
+    ErrorCode failsCopies;
+
     /** If set, each background job waits so long for its turn. */
     long slowWorkWaitMs;
 
@@ -287,6 +291,11 @@ final class TestServer implements Transport {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
         }
 
+        if (failsCopies != null
+                && ((call.hasFetchBase() && !call.getFetchBase().getProbe())
+                        || (call.hasFetchStream() && !call.getFetchStream().getProbe()))) {
+            return CompletableFuture.failedFuture(new TarnException(failsCopies, "It can't send that"));
+        }
         pollsReceived += call.hasPollStreams() || call.hasFetchStream() ? 1 : 0;
         return cutOff
                 ? new CompletableFuture<>()

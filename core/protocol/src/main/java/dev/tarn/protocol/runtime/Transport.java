@@ -21,5 +21,15 @@ public interface Transport {
         return call(address, call, timeoutMs);
     }
 
+    /**
+     * Calls for a large reply, which may take as long as its link needs. The timeout counts from the last bytes of that reply, or of
+     * one that is ahead of it on the link.
+     *
+     * @param room as for a call, and may be empty
+     */
+    default CompletableFuture<Reply> transfer(String address, Call call, long silenceMs, byte[] room) {
+        return call(address, call, silenceMs, room);
+    }
+
     CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
 }

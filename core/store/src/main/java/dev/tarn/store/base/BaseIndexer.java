@@ -171,7 +171,7 @@ final class BaseIndexer {
             file.readFully(key);
             return key;
         } catch (IOException e) {
-            throw StoreErrors.io("read", blocksPath, e);
+            throw StoreErrors.unread(blocksPath, e);
         }
     }
 }

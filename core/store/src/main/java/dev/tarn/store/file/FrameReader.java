@@ -79,7 +79,7 @@ public final class FrameReader implements AutoCloseable {
     }
 
     private static TarnException failure(Path path, IOException cause) {
-        return Files.exists(path) ? StoreErrors.io("read", path, cause) : StoreErrors.corrupt(path + " is missing");
+        return Files.exists(path) ? StoreErrors.unread(path, cause) : StoreErrors.corrupt(path + " is missing");
     }
 
     public FrameReader withRecycledArrays() {

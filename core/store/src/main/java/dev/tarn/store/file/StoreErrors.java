@@ -4,9 +4,14 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The exceptions that the stores throw. */
 public final class StoreErrors {
+    /** Java tells EIO, and a file system's own wrong checksums, only by the C library's words. */
+    private static final List<String> BAD_SECTOR =
+            List.of("Input/output error", "I/O error", "Bad message", "Structure needs cleaning");
+
     private StoreErrors() {}
 
     public static TarnException corrupt(String message) {
@@ -23,6 +28,13 @@ public final class StoreErrors {
 
     public static TarnException closed(Path store) {
         return unavailable(store + " is closed");
+    }
+
+    /** Bytes that the disk can't give back are damage. The kernel has already tried again, and only a new copy mends them. */
+    public static TarnException unread(Path file, IOException cause) {
+        return BAD_SECTOR.contains(String.valueOf(cause.getMessage()))
+                ? new TarnException(ErrorCode.CORRUPT, "The disk can't read " + file + ": " + cause, cause)
+                : io("read", file, cause);
     }
 
     public static TarnException io(String action, Path path, IOException cause) {

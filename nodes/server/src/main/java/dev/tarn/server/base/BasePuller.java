@@ -23,6 +23,7 @@ import dev.tarn.server.host.ReplicaState;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replication.PeerReader;
 import dev.tarn.server.replication.Timing;
+import dev.tarn.server.source.FailedDonors;
 import dev.tarn.server.source.PeerSurvey;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
@@ -52,11 +53,15 @@ final class BasePuller {
     /** Outlasts a failover of the log, so that a slow leader doesn't send all its followers there. */
     private static final long STALLED_MS = 10_000;
 
+    /** For a leader that is being rebuilt too, whose bases take turns. */
+    private static final long REBUILD_STALLED_MS = 60_000;
+
     private final HostedReplica replica;
     private final Host host;
     private final HostedBase hosted;
     private final Base base;
     private final Activity activity;
+    private final FailedDonors failedDonors;
     private final boolean beganLate;
     private final boolean beganAsRebuild;
     private Activity reading;
@@ -89,6 +94,7 @@ final class BasePuller {
         this.base = base;
         this.activity = activity;
         host = replica.host();
+        failedDonors = new FailedDonors(host.resources().loop());
         beganAsRebuild = use() == Budget.Use.REBUILD;
         beganLate = hosted.push().hasManifest()
                 || replica.openView().filter(Replica::caughtUp).isEmpty();
@@ -124,7 +130,7 @@ final class BasePuller {
         }
         switch (replica.state()) {
             case ReplicaState.Following(PeerReader leader) -> {
-                changeIfStalled();
+                changeIfStalled(leader.address());
                 take(bypassesLeader ? new Source.TheLog() : new Source.Leader(leader.latest()));
             }
             case ReplicaState.Leading _ -> take(new Source.TheLog());
@@ -152,15 +158,16 @@ final class BasePuller {
     }
 
     /**
-     * A leader whose stream goes on may still be unable to store a push. Once the manifest shows that blocks are missing,
+     * A leader whose stream goes on may still be unable to store a base, or to read it. Once the manifest shows that blocks are missing,
      * a follower that gets none turns to the log, and back if that gives none either.
      */
-    private void changeIfStalled() {
-        boolean awaited = hosted.push().hasManifest() && States.running(hosted.push()) && !host.embedded();
+    private void changeIfStalled(String leader) {
+        boolean awaited = hosted.push().hasManifest() && !host.embedded();
+        boolean hurries = States.running(hosted.push()) || bypassesLeader || failedDonors.contains(leader);
         if (!awaited || base.position() != reviewedPosition) {
             reviewedPosition = base.position();
             progressedMs = host.nowMs();
-        } else if (!inStep && host.nowMs() - progressedMs >= STALLED_MS) {
+        } else if (!inStep && host.nowMs() - progressedMs >= (hurries ? STALLED_MS : REBUILD_STALLED_MS)) {
             progressedMs = host.nowMs();
             bypassesLeader = !bypassesLeader;
         }
@@ -169,7 +176,7 @@ final class BasePuller {
 
     private void findDonor() {
         search = search == Search.DUE ? Search.FIRST : Search.AGAIN;
-        SourceRule rule = new SourceRule(replica);
+        SourceRule rule = new SourceRule(replica, failedDonors);
         Consumer<Optional<Source>> found = donor -> {
             search = donor.isPresent() ? Search.DUE : Search.FOUND_NONE;
             nextSearchMs = host.nowMs() + SURVEY_MS;
@@ -272,6 +279,7 @@ final class BasePuller {
                 },
                 failure -> {
                     logFailed = true;
+                    failedDonors.retryAll();
                     replica.warn("can't read a batch log", failure.getMessage());
                     leave();
                 });
@@ -300,7 +308,13 @@ final class BasePuller {
         reading.when(
                 host.resources().live().transport().call(peer, probe, waitMs + Timing.POLL_TIMEOUT_MS),
                 reply -> copy(peer, reply.getBaseReply().getTo()),
-                failure -> leave());
+                failure -> {
+                    // A leader that has yet to open the base is no worse for that.
+                    if (source instanceof Source.Donor) {
+                        failedDonors.failed(peer, failure);
+                    }
+                    leave();
+                });
     }
 
     private void copy(String peer, long available) {
@@ -330,8 +344,11 @@ final class BasePuller {
                 fetch().setRebuild(use() == Budget.Use.REBUILD).setEndangered(isEndangered());
         ReplyArrays arrays = replica.owner().replyArrays();
         byte[] room = arrays.take();
-        Function<String, CompletableFuture<Reply>> ask =
-                address -> host.resources().bulk().transport().call(address, call(fetch), Timing.BULK_TIMEOUT_MS, room);
+        Function<String, CompletableFuture<Reply>> ask = address -> host.resources()
+                .bulk()
+                .transport()
+                .transfer(address, call(fetch), Timing.BULK_TIMEOUT_MS, room)
+                .whenCompleteAsync((reply, failure) -> judge(address, reply, failure), host.resources().loop());
         int chunkBytes = host.resources().sizes().bulkChunk();
         return (holders.isEmpty()
                         ? ask.apply(peer)
@@ -339,6 +356,23 @@ final class BasePuller {
                 .thenComposeAsync(
                         reply -> append(by, fetch.getFrom(), reply.getBaseReply(), () -> arrays.giveBack(room)),
                         host.resources().loop());
+    }
+
+    private void judge(String peer, @Nullable Reply reply, @Nullable Throwable failure) {
+        if (failure != null) {
+            failedDonors.failed(peer, TarnException.from(failure));
+        } else if (reply != null && reply.getBaseReply().getBlocksCount() > 0) {
+            failedDonors.gave(peer);
+        } else {
+            failedDonors.gaveNothing(peer);
+        }
+    }
+
+    /** Whether a peer that refuses its steps has done so for too long. An embedded reader is rationed on purpose. */
+    private boolean isRefusedForGood() {
+        return !host.embedded()
+                && source != null
+                && Stream.concat(source.peer().stream(), holders.stream()).anyMatch(failedDonors::passesOver);
     }
 
     /** @param then runs in the job, once the base has the blocks */
@@ -386,7 +420,7 @@ final class BasePuller {
                     }
                 },
                 failure -> {
-                    if (failure.code() == ErrorCode.OVERLOADED) {
+                    if (failure.code() == ErrorCode.OVERLOADED && !isRefusedForGood()) {
                         by.after(REVIEW_MS, () -> budgeted(from, step, next));
                     } else {
                         replica.troubles().note("can't load a base", failure.getMessage());

@@ -11,6 +11,7 @@ import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.source.FailedDonors;
 import dev.tarn.server.source.PeerSurvey.Answer;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class PeerReader {
     private static final long RETRY_MS = 50;
     private static final long LAP_MS = 5_000;
+    private static final byte[] NO_ROOM = {};
 
     private final HostedReplica replica;
     private final Host host;
     private final Activity activity;
     private final boolean leader;
+    private final FailedDonors failedDonors;
     private final Consumer<Ending> onEnd;
     /** What the peer has taken since is the live stream. */
     private final long backlogEnd;
@@ -60,9 +63,10 @@ public final class PeerReader {
     private record Lap(long startMs, long position, long peerPosition) {}
 
     /** A leader is followed while it stays fresh. Any other peer is copied until it has no more to give. */
-    PeerReader(HostedReplica replica, Activity activity, Answer peer, boolean leader, Consumer<Ending> onEnd) {
+    PeerReader(HostedReplica replica, Activity activity, Answer peer, boolean leader, FailedDonors failedDonors, Consumer<Ending> onEnd) {
         this.replica = replica;
         this.leader = leader;
+        this.failedDonors = failedDonors;
         this.onEnd = onEnd;
         host = replica.host();
         this.activity = activity;
@@ -127,10 +131,20 @@ public final class PeerReader {
         long sentMs = host.nowMs();
         long pollTimeoutMs = host.embedded() ? Timing.EMBEDDED_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS;
         return lane.transport()
-                .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs)
+                .transfer(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs, NO_ROOM)
                 .thenComposeAsync(
                         reply -> store(Answer.of(host, address(), reply.getStreamReply(), sentMs), bulk),
-                        host.resources().loop());
+                        host.resources().loop())
+                .whenCompleteAsync((_, failure) -> judgeDonor(bulk, failure), host.resources().loop());
+    }
+
+    /** An embedded reader is rationed on purpose, and has no log to turn to. */
+    private void judgeDonor(boolean bulk, @Nullable Throwable failure) {
+        if (failure == null) {
+            failedDonors.gave(address());
+        } else if (bulk && !host.embedded()) {
+            failedDonors.failed(address(), TarnException.from(failure));
+        }
     }
 
     /** On full cores spare threads hardly run, so a replica that serves catches up on live ones. */
@@ -242,7 +256,7 @@ public final class PeerReader {
     }
 
     private void failed(TarnException failure) {
-        if (failure.code() == ErrorCode.OVERLOADED) {
+        if (failure.code() == ErrorCode.OVERLOADED && !failedDonors.passesOver(address())) {
             replica.view().markRationed(host.nowMs());
             activity.after(RETRY_MS, this::next);
         } else if (failure.code() == ErrorCode.CONFLICT && leader) {

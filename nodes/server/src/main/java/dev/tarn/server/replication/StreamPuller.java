@@ -9,6 +9,7 @@ import dev.tarn.server.host.ReplicaState.Choosing;
 import dev.tarn.server.host.ReplicaState.Copying;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.source.FailedDonors;
 import dev.tarn.server.source.PeerSurvey;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
@@ -24,6 +25,7 @@ public final class StreamPuller {
     private final HostedReplica replica;
     private final Host host;
     private final Activity activity;
+    private final FailedDonors failedDonors;
     private @Nullable Activity asking;
     private long nextRetryMs = Long.MIN_VALUE;
     private long reviewedMs;
@@ -35,6 +37,7 @@ public final class StreamPuller {
         this.replica = replica;
         this.activity = activity;
         host = replica.host();
+        failedDonors = new FailedDonors(host.resources().loop());
     }
 
     public void start() {
@@ -44,7 +47,7 @@ public final class StreamPuller {
                 outrunAbroad &= replica.lagMs() > Timing.STALE_MS;
             } else if (!awaitsLog()) {
                 reviewedMs = host.nowMs();
-                review(new SourceRule(replica));
+                review(new SourceRule(replica, failedDonors));
             }
         });
     }
@@ -85,7 +88,7 @@ public final class StreamPuller {
         ask(new LossCheck(replica).run(), matches -> {
             if (matches) {
                 replica.view().setPredatesLoss(replica.predatesLoss());
-                review(new SourceRule(replica));
+                review(new SourceRule(replica, failedDonors));
             } else {
                 replica.halt(Halt.logLost(replica, "it no longer has this replica's last one"));
             }
@@ -119,7 +122,8 @@ public final class StreamPuller {
 
     private void logEnded() {
         outrunAbroad = false;
-        retry(new SourceRule(replica));
+        failedDonors.retryAll();
+        retry(new SourceRule(replica, failedDonors));
     }
 
     /** No peer has more. If the log is gone for good, nothing ever will, and these files are all that is left. */
@@ -137,11 +141,11 @@ public final class StreamPuller {
     }
 
     private PeerReader readPeer(PeerSurvey.Answer peer, boolean leader) {
-        return new PeerReader(replica, activity.child(), peer, leader, ending -> peerEnded(peer.address(), ending));
+        return new PeerReader(replica, activity.child(), peer, leader, failedDonors, ending -> peerEnded(peer.address(), ending));
     }
 
     private void peerEnded(String address, PeerReader.Ending ending) {
-        SourceRule rule = new SourceRule(replica);
+        SourceRule rule = new SourceRule(replica, failedDonors);
         switch (ending) {
             case NEEDS_LOG -> lead();
             case COPIED, OUTRUN -> {

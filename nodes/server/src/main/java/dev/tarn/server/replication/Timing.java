@@ -31,6 +31,7 @@ public final class Timing {
     /** How long a leader holds a question for a push's blocks. Its silence is noticed sooner, on the stream's poll. */
     public static final int BLOCKS_WAIT_MS = 4_000;
 
+    /** A step of a copy is given up once its link has been silent for so long. */
     public static final long BULK_TIMEOUT_MS = 6_000;
 
     /** An embedded reader's poll waits for the source's budget too. */

@@ -27,6 +27,8 @@ import java.util.function.Supplier;
  *   <li>else the log, for which an embedded reader has no right: it waits.
  * </ol>
  *
+ * <p>The first two steps pass over the {@link FailedDonors}, so a copy that no peer can supply comes from the log.
+ *
  * <p>It takes none if a peer has halted over records that the log has lost: see {@link LossWitnesses}.
  *
  * <p>Its bases come the same way, except that one which is late for its push takes the second step first.
@@ -34,12 +36,12 @@ import java.util.function.Supplier;
  * <p>Freshness starts only at the log and can only age on its way, so replicas that follow each other in a circle go
  * stale, and one of them turns to the log. A wrong choice costs time and nothing else.
  */
-public record SourceRule(HostedReplica replica, PeerSurvey survey) {
+public record SourceRule(HostedReplica replica, PeerSurvey survey, FailedDonors failed) {
     private static final long LOG_AWAY_MS = 3_000;
     private static final Optional<Source> LOG = Optional.of(new Source.TheLog());
 
-    public SourceRule(HostedReplica replica) {
-        this(replica, new PeerSurvey(replica));
+    public SourceRule(HostedReplica replica, FailedDonors failed) {
+        this(replica, new PeerSurvey(replica), failed);
     }
 
     /** Whether the rule would leave the replica as it is without asking anyone, as it does nearly always. Cheap. */
@@ -115,9 +117,9 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     public CompletableFuture<Optional<Source>> donorOfBase(long pushId, long position) {
         List<String> neighbours = replica.peers().inRegion();
         Predicate<Answer> hasMore = peer -> holds(pushId).test(peer)
-                || (neighbours.contains(peer.address()) && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
+                || (neighbours.contains(peer.address()) && !failed.passesOver(peer.address()) && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
         // A follower leaves other regions to its leader, so that the base crosses to this one once.
-        return (leader().isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
+        return (leader().filter(peer -> !failed.contains(peer)).isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
                 .thenApply(donor -> donor.map(Source.Donor::new));
     }
 
@@ -130,8 +132,8 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
         return survey.all(replica.peers().elsewhere(), holds(pushId));
     }
 
-    private static Predicate<Answer> holds(long pushId) {
-        return peer -> peer.reply().getWholeBasesList().contains(pushId);
+    private Predicate<Answer> holds(long pushId) {
+        return peer -> peer.reply().getWholeBasesList().contains(pushId) && !failed.passesOver(peer.address());
     }
 
     /** Whether the replica can't read the log, or reads it and has got no record for a while. */
@@ -153,7 +155,7 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     }
 
     private boolean canLead(Answer peer) {
-        return !lacksWrites(peer) && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+        return !lacksWrites(peer) && !failed.passesOver(peer.address()) && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
     }
 
     private boolean lacksWrites(Answer peer) {
@@ -166,6 +168,9 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey) {
         }
         if (logAway()) {
             return true;
+        }
+        if (failed.passesOver(peer.address())) {
+            return false;
         }
         if (replica.view().serving()) {
             // A stale peer is short of CPU or of a source, and would answer more slowly than the log does.
