@@ -93,14 +93,14 @@ final class Fetcher implements AutoCloseable {
 
     private record Fetch(Node broker, List<KafkaCursor> cursors, boolean idle, long sentMs, long timeoutAtMs) {}
 
-    Fetcher(ConsumerConfig settings, boolean bulk) {
-        this.bulk = bulk;
+    Fetcher(ConsumerConfig settings, TrafficClass lane) {
+        bulk = lane == TrafficClass.BULK;
         this.settings = settings;
         LogContext context = new LogContext();
         metadata = new CursorMetadata(settings, context, bulk);
         List<String> brokers = settings.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(settings, brokers, metadata);
-        connections = FetchClient.of(settings, metadata, metrics, context);
+        connections = FetchClient.of(settings, metadata, metrics, context, lane);
         client = connections.client();
     }
 

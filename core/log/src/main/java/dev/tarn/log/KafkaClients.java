@@ -128,8 +128,7 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        Fetcher fetcher = LogThreads.withOwnClassLoader(
-                () -> new Fetcher(new ConsumerConfig(settings), lane == TrafficClass.BULK));
+        Fetcher fetcher = LogThreads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings), lane));
         fetcher.startFrom(bootstraps);
         return fetcher;
     }

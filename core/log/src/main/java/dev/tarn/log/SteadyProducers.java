@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -15,6 +14,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.clients.producer.internals.Sender;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serializer;
@@ -66,19 +66,16 @@ final class SteadyProducers {
         Time time = new SteadyTime();
         ApiVersions versions = new ApiVersions();
         ProducerMetadata metadata = PacedProducerMetadata.of(config, keys);
-        KafkaClient network = ClientUtils.createNetworkClient(
-                config,
-                config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG),
-                new Metrics(time),
-                "producer",
-                new LogContext("[Producer clientId=" + config.getString(ProducerConfig.CLIENT_ID_CONFIG) + "] "),
-                versions,
-                time,
-                config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
-                metadata,
-                null,
-                null);
-        AttemptHook hook = new AttemptHook(LogNodeNames.useIn(network), hooks.attempts(), stamps);
+        KafkaClient network = new TransferSelector(
+                        config,
+                        MemoryPool.NONE,
+                        new Metrics(time),
+                        time,
+                        new LogContext(
+                                "[Producer clientId=" + config.getString(ProducerConfig.CLIENT_ID_CONFIG) + "] "),
+                        config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG))
+                .newClient(metadata, config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION), versions);
+        AttemptHook hook = new AttemptHook(network, hooks.attempts(), stamps);
         try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,

@@ -12,7 +12,9 @@ enum TrafficClass {
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. Its readers wait for a budget. */
     BULK(15_000, 180_000, 4 << 20, 2 << 20, 5_000);
 
+    /** Counted from the last bytes that moved: see {@link TransferSelector}. */
     final int requestTimeoutMs;
+
     final int deliveryTimeoutMs;
     /** The most that one process can append to one partition in the time of one save. */
     final int batchBytes;

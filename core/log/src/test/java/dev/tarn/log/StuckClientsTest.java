@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,10 +61,14 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's real producer must get over a lost batch, and leave a broker that can no longer serve it. */
 class StuckClientsTest {
     private static final String TOPIC = "known";
+    private static final int SLOW_STEPS = 32;
+    private static final int SLOW_STEP_MS = 125;
 
     @Test
     void aWriteThatExpiredInItsOnlyAttemptSpoilsNoLaterOne() throws Exception {
@@ -81,6 +86,32 @@ class StuckClientsTest {
             assertThatCode(() -> appender.append(TOPIC, 0, 0, new byte[1]).join())
                     .as("the write after the cut")
                     .doesNotThrowAnyException();
+        }
+    }
+
+    /** Each attempt takes 4 s, which is twice a silent broker's time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestOutlastsItsTimeoutWhileItsBytesOrThoseOfItsReplyMove(boolean slowReply) throws IOException {
+        try (MockBrokers brokers = new MockBrokers();
+                Appender appender = brokers.liveAppender()) {
+            brokers.readsSlowly = !slowReply;
+            brokers.repliesSlowly = slowReply;
+            assertThat(appender.append(TOPIC, 0, 0, new byte[slowReply ? 1 : 15 << 20]))
+                    .succeedsWithin(Duration.ofMinutes(1));
+        }
+    }
+
+    @Test
+    void aRequestThatMeetsSilenceIsSentAgain() throws IOException {
+        try (MockBrokers brokers = new MockBrokers();
+                Appender appender = brokers.liveAppender()) {
+            brokers.cutOff = true;
+            CompletableFuture<?> write = appender.append(TOPIC, 0, 0, new byte[8 << 20]);
+            await().atMost(Duration.ofMinutes(1)).until(() -> brokers.appendsRead.get() > 0);
+            await().atMost(Duration.ofMinutes(1)).until(() -> brokers.appendsRead.get() > 1 || write.isDone());
+            brokers.cutOff = false;
+            assertThat(write).succeedsWithin(Duration.ofMinutes(1));
         }
     }
 
@@ -176,6 +207,9 @@ class StuckClientsTest {
 
         volatile boolean cutOff;
         volatile boolean silent;
+        volatile boolean readsSlowly;
+        volatile boolean repliesSlowly;
+        final AtomicInteger appendsRead = new AtomicInteger();
 
         /** The port of one that takes connections, and answers nothing. */
         volatile int paused;
@@ -189,6 +223,7 @@ class StuckClientsTest {
         MockBrokers() throws IOException {
             for (int i = 0; i < 2; i++) {
                 ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                listener.setReceiveBufferSize(256 << 10);
                 listeners.add(listener);
                 threads.submit(() -> {
                     while (true) {
@@ -209,6 +244,11 @@ class StuckClientsTest {
                             .toList());
         }
 
+        Appender liveAppender() {
+            KafkaClients clients = new KafkaClients(cluster());
+            return new Appender(TrafficClass.LIVE, hooks -> clients.producer(TrafficClass.LIVE, hooks), null);
+        }
+
         Producer<byte[], byte[]> producerWithOneAttempt() {
             Map<String, Object> settings = Map.of(
                     "bootstrap.servers",
@@ -226,13 +266,14 @@ class StuckClientsTest {
             return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         }
 
-        private Void serve(Socket socket) throws IOException {
+        private Void serve(Socket socket) throws IOException, InterruptedException {
             try (socket) {
                 DataInputStream in = new DataInputStream(socket.getInputStream());
                 DataOutputStream out = new DataOutputStream(socket.getOutputStream());
                 while (true) {
-                    ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+                    ByteBuffer request = ByteBuffer.wrap(read(in));
                     RequestHeader header = RequestHeader.parse(request);
+                    appendsRead.addAndGet(header.apiKey() == ApiKeys.PRODUCE ? 1 : 0);
                     if (silent || socket.getLocalPort() == paused || (cutOff && header.apiKey() == ApiKeys.PRODUCE)) {
                         continue;
                     }
@@ -241,12 +282,29 @@ class StuckClientsTest {
                     byte[] reply = Utils.toArray(
                             RequestUtils.serialize(head.data(), head.headerVersion(), answer, header.apiVersion()));
                     out.writeInt(reply.length);
-                    out.write(reply);
+                    int slow = repliesSlowly && header.apiKey() == ApiKeys.PRODUCE ? SLOW_STEPS : 0;
+                    for (int i = 0; i < slow; i++) {
+                        Thread.sleep(SLOW_STEP_MS);
+                        out.write(reply[i]);
+                    }
+                    out.write(reply, slow, reply.length - slow);
                     if (header.apiKey() == ApiKeys.METADATA && socket.getLocalPort() == hangsUp) {
                         return null;
                     }
                 }
             }
+        }
+
+        /** Only the first half comes slowly, since the sender can't see the last bytes leave its socket's buffer. */
+        private byte[] read(DataInputStream in) throws IOException, InterruptedException {
+            byte[] request = new byte[in.readInt()];
+            int step = readsSlowly && request.length > 1 << 20 ? request.length / 2 / SLOW_STEPS : 0;
+            for (int i = 0; i < SLOW_STEPS && step > 0; i++) {
+                Thread.sleep(SLOW_STEP_MS);
+                in.readFully(request, i * step, step);
+            }
+            in.readFully(request, SLOW_STEPS * step, request.length - SLOW_STEPS * step);
+            return request;
         }
 
         private ApiMessage answer(RequestHeader header, ByteBuffer request, int port) {

@@ -314,8 +314,9 @@ final class Connection {
         if (!expired.isEmpty()) {
             TarnException failure = unavailable("no answer in time");
             // The node would still send the replies that were given up, ahead of those that are asked for next.
-            boolean onlyDeadTransfers =
-                    !expiredIds.isEmpty() && awaited.isEmpty() && expired.stream().allMatch(request -> request.isTransfer);
+            boolean onlyDeadTransfers = !expiredIds.isEmpty()
+                    && awaited.isEmpty()
+                    && expired.stream().allMatch(request -> request.isTransfer);
             expired.forEach(request -> request.completeExceptionally(failure));
             silentSinceMs = Math.min(silentSinceMs, nowMs);
             if ((onlyDeadTransfers || nowMs - silentSinceMs > SILENCE_LIMIT_MS)

@@ -85,7 +85,9 @@ class TransferTest {
         try (Socket socket = accept()) {
             assertThatThrownBy(reply::join).hasMessageContaining("no answer in time");
             socket.setSoTimeout(Connection.KEEP_ALIVE_MS / 2);
-            assertThat(socket.getInputStream().readAllBytes()).as("up to its end").isNotEmpty();
+            assertThat(socket.getInputStream().readAllBytes())
+                    .as("up to its end")
+                    .isNotEmpty();
         }
     }
 }
