@@ -147,7 +147,7 @@ final class Membership {
     }
 
     private static boolean sameFacts(ServerReport last, ServerReport next) {
-        if (!last.getServer().equals(next.getServer()) || last.getReplicasCount() != next.getReplicasCount()) {
+        if (!last.getServer().equals(next.getServer()) || last.getDiskHangs() != next.getDiskHangs() || last.getReplicasCount() != next.getReplicasCount()) {
             return false;
         }
         for (int i = 0; i < last.getReplicasCount(); i++) {
@@ -312,6 +312,11 @@ final class Membership {
         return members.values().stream()
                 .filter(member -> member.status == PlannedServer.Status.UP)
                 .flatMap(member -> Stream.ofNullable(member.report));
+    }
+
+    boolean diskHangs(String server) {
+        Member member = members.get(server);
+        return member != null && member.report != null && member.report.getDiskHangs();
     }
 
     boolean outOfRoom(String server) {

@@ -51,7 +51,7 @@ final class Progress {
         return waitingForStragglers;
     }
 
-    /** The ready pushes, the datasets that are behind, and what the servers have no room for. */
+    /** The ready pushes, the datasets that are behind, what the servers have no room for, and whether hung disks impair the region. */
     RegionProgress.Builder assess(ClusterState state, long nowMs) {
         RegionProgress.Builder progress = RegionProgress.newBuilder();
         Map<Long, Long> stillEnough = new HashMap<>();
@@ -97,10 +97,17 @@ final class Progress {
         boolean lost = false;
         for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             List<ReplicaReport> live = new ArrayList<>();
-            for (String server : States.placement(dataset, region, partition).getReplicasList()) {
+            List<String> replicas = States.placement(dataset, region, partition).getReplicasList();
+            int hung = 0;
+            for (String server : replicas) {
                 if (membership.up(server)) {
                     live.add(membership.replica(server, dataset.getId(), partition));
+                    hung += membership.diskHangs(server) ? 1 : 0;
                 }
+            }
+            // No push could get ready here, and the other regions must not wait for that.
+            if (hung > 0 && live.size() - hung < needed(replicas)) {
+                progress.setImpaired(true);
             }
             // A halted replica still answers, but clients should prefer any region that moves on.
             boolean read = partition < Partitions.read(dataset);
@@ -163,8 +170,7 @@ final class Progress {
                     ready += isReady.test(server, partition) ? 1 : 0;
                 }
             }
-            int mayLack = Math.max(1, replicas.size() / States.FEWEST_REPLICAS);
-            if (ready < Math.max(1, replicas.size() - mayLack)) {
+            if (ready < needed(replicas)) {
                 return Coverage.TOO_FEW;
             }
             if (ready < live) {
@@ -172,5 +178,11 @@ final class Progress {
             }
         }
         return coverage;
+    }
+
+    /** How many of a partition's replicas must hold a push. */
+    private static int needed(List<String> replicas) {
+        int mayLack = Math.max(1, replicas.size() / States.FEWEST_REPLICAS);
+        return Math.max(1, replicas.size() - mayLack);
     }
 }

@@ -261,7 +261,7 @@ final class RegionManager {
             assessmentDue = false;
             judgeOutage();
             next = progress.assess(log.state(), nowMs);
-            next.setImpaired(outage == Membership.Outage.MAJORITY || next.getOutOfRoom());
+            next.setImpaired(next.getImpaired() || outage == Membership.Outage.MAJORITY || next.getOutOfRoom());
         }
         upgrade.vote(next, nowMs);
         RegionProgress now = next.setAppliedOffset(

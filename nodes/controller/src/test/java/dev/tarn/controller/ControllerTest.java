@@ -354,6 +354,24 @@ class ControllerTest {
     }
 
     @Test
+    void aRegionWhoseDisksHangLosesItsVetoUntilTheyAreBack() {
+        List<FakeCluster.FakeServer> hung = List.of(cluster.servers.get("east-s0"), cluster.servers.get("east-s1"));
+        hung.forEach(server -> server.buildsBases = false);
+        hung.getFirst().diskHangs = true;
+        push(1);
+        loop.runFor(20_000);
+        assertThat(States.healthy(cluster.state(), "east")).as("with one hung disk").isTrue();
+        assertThat(pushed(1).getStage()).isEqualTo(Push.Stage.SEALED);
+
+        hung.getLast().diskHangs = true;
+        awaitVersion(1, 5_000);
+        assertThat(States.healthy(cluster.state(), "east")).isFalse();
+
+        hung.forEach(server -> server.diskHangs = false);
+        loop.runUntil(5_000, () -> States.healthy(cluster.state(), "east"));
+    }
+
+    @Test
     void abortsFailedAndAbandonedPushesAndDeletesTheirTopics() {
         List.of(1L, 2L, 3L).forEach(this::begin);
         PushFailure failure = PushFailure.newBuilder()

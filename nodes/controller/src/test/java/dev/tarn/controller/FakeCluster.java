@@ -97,6 +97,7 @@ final class FakeCluster implements Transport {
         final StateFollower follower;
         boolean buildsBases = true;
         boolean warming;
+        boolean diskHangs;
         AbortCause failure;
         UnaryOperator<ReplicaReport.Builder> standing = UnaryOperator.identity();
 
@@ -124,6 +125,7 @@ final class FakeCluster implements Transport {
                             .setWarming(warming)
                             .setAddress(node.address()))
                     .setControlOffset(state.getNextOffset())
+                    .setDiskHangs(diskHangs)
                     .setFreeDiskBytes(1 << 30);
             state.getDatasetsMap().values().forEach(dataset -> addReplicas(dataset, report));
             report.setPosition(Lineage.position(state).toBuilder()

@@ -50,6 +50,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +63,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerCore implements CallHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
+
+    private static final String DISK_HANGS = "Its disk has not answered for a minute, so it can't store new versions. It still answers"
+            + " from what it has. Repair the disk, or replace the server";
 
     private static final long MEASURE_MS = 500;
     private static final long SAVE_RETRY_MS = 10_000;
@@ -120,6 +124,7 @@ public final class ServerCore implements CallHandler {
     private boolean savedAsLost;
     private long savedOffset;
     private boolean usingDisk;
+    private boolean diskHangs;
 
     private ServerCore(
             ClusterConfig cluster,
@@ -304,6 +309,7 @@ public final class ServerCore implements CallHandler {
         replicas.follow(control.datasetsFreshness());
         wasWhole = wasWhole || replicas.allServing();
         ready = !warming
+                && !diskHangs
                 && resources.loop().nowMs() >= easedInMs
                 && Servers.has(control.state(), node.name())
                 && !Servers.named(control.state(), node.name()).getWarming()
@@ -335,6 +341,18 @@ public final class ServerCore implements CallHandler {
         embedded.adjust(load, copying);
         replicas.shareRoom();
         useDisk();
+        watchDisk();
+    }
+
+    private void watchDisk() {
+        boolean hung = diskHangs;
+        diskHangs = false;
+        for (Executor pool : List.of(resources.live().work(), resources.bulk().work(), resources.slowWork())) {
+            diskHangs |= FairExecutor.hangs(pool);
+        }
+        if (diskHangs && !hung) {
+            LOG.warn(DISK_HANGS);
+        }
     }
 
     /**
@@ -431,12 +449,16 @@ public final class ServerCore implements CallHandler {
                 .setMayHaveLostNote(disk.mayHaveLostNote())
                 .setSavedControlOffset(savedOffset)
                 .setLogNote(disk.logNote())
+                .setDiskHangs(diskHangs)
                 .setStrained(strained);
         resources.clockWitness().refresh();
         resources.clockWitness().keptMs().ifPresent(report::setKeptLogMs);
         replicas.describe(report, exact);
         control.logLost().ifPresent(report::addTroubles);
         reporter.refusal().ifPresent(report::addTroubles);
+        if (diskHangs) {
+            report.addTroubles(DISK_HANGS);
+        }
         lastReport = report.build();
         return lastReport;
     }

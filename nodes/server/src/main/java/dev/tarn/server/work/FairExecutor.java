@@ -18,6 +18,7 @@ public final class FairExecutor implements Executor {
     private final Executor pool;
     private final LongSupplier idleNanos;
     private final FairQueue<Runnable> waiting = new FairQueue<>();
+    private final HungJobs hung = new HungJobs();
     private volatile boolean givingWay;
 
     /** @param idleNanos a clock that runs while the calling thread doesn't */
@@ -41,6 +42,11 @@ public final class FairExecutor implements Executor {
         }
     }
 
+    /** Takes a {@linkplain HungJobs#look look} at a pool's jobs, and returns whether one hangs. */
+    public static boolean hangs(Executor executor) {
+        return executor instanceof FairExecutor fair && fair.hung.look();
+    }
+
     @Override
     public void execute(Runnable job) {
         execute(SERVER, job);
@@ -52,14 +58,14 @@ public final class FairExecutor implements Executor {
             if (givingWay) {
                 runAndRest(waiting.remove());
             } else {
-                waiting.remove().run();
+                hung.run(waiting.remove());
             }
         });
     }
 
     private void runAndRest(Runnable job) {
         long idleBefore = idleNanos.getAsLong();
-        job.run();
+        hung.run(job);
         long restNanos = Math.min(REST_PER_WAIT * (idleNanos.getAsLong() - idleBefore), LONGEST_REST_NANOS);
         for (; restNanos > 0 && givingWay; restNanos -= REST_STEP_NANOS) {
             LockSupport.parkNanos(Math.min(restNanos, REST_STEP_NANOS));
