@@ -147,7 +147,9 @@ final class Membership {
     }
 
     private static boolean sameFacts(ServerReport last, ServerReport next) {
-        if (!last.getServer().equals(next.getServer()) || last.getDiskHangs() != next.getDiskHangs() || last.getReplicasCount() != next.getReplicasCount()) {
+        if (!last.getServer().equals(next.getServer())
+                || last.getDiskHangs() != next.getDiskHangs()
+                || last.getReplicasCount() != next.getReplicasCount()) {
             return false;
         }
         for (int i = 0; i < last.getReplicasCount(); i++) {

@@ -360,7 +360,9 @@ class ControllerTest {
         hung.getFirst().diskHangs = true;
         push(1);
         loop.runFor(20_000);
-        assertThat(States.healthy(cluster.state(), "east")).as("with one hung disk").isTrue();
+        assertThat(States.healthy(cluster.state(), "east"))
+                .as("with one hung disk")
+                .isTrue();
         assertThat(pushed(1).getStage()).isEqualTo(Push.Stage.SEALED);
 
         hung.getLast().diskHangs = true;

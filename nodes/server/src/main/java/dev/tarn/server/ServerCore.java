@@ -64,8 +64,9 @@ import org.slf4j.LoggerFactory;
 public final class ServerCore implements CallHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
 
-    private static final String DISK_HANGS = "Its disk has not answered for a minute, so it can't store new versions. It still answers"
-            + " from what it has. Repair the disk, or replace the server";
+    private static final String DISK_HANGS =
+            "Its disk has not answered for a minute, so it can't store new versions. It still answers"
+                    + " from what it has. Repair the disk, or replace the server";
 
     private static final long MEASURE_MS = 500;
     private static final long SAVE_RETRY_MS = 10_000;

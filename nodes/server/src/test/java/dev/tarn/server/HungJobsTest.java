@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HungJobsTest {
-    private final FairExecutor pool = new FairExecutor(job -> Thread.ofPlatform().daemon().start(job), () -> 0);
+    private final FairExecutor pool =
+            new FairExecutor(job -> Thread.ofPlatform().daemon().start(job), () -> 0);
 
     private boolean hangsWithin(int looks) {
         return IntStream.range(0, looks).anyMatch(_ -> FairExecutor.hangs(pool));

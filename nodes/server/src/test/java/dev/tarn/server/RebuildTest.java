@@ -372,7 +372,9 @@ class RebuildTest {
         server.start();
         rig.loop.runUntil(200_000, () -> server.replica().getServing());
         awaitWhole(server);
-        assertThat(server.count("base.reread.bytes")).as("while another region has the base").isZero();
+        assertThat(server.count("base.reread.bytes"))
+                .as("while another region has the base")
+                .isZero();
     }
 
     @ParameterizedTest

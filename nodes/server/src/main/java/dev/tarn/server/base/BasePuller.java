@@ -348,7 +348,9 @@ final class BasePuller {
                 .bulk()
                 .transport()
                 .transfer(address, call(fetch), Timing.BULK_TIMEOUT_MS, room)
-                .whenCompleteAsync((reply, failure) -> judge(address, reply, failure), host.resources().loop());
+                .whenCompleteAsync(
+                        (reply, failure) -> judge(address, reply, failure),
+                        host.resources().loop());
         int chunkBytes = host.resources().sizes().bulkChunk();
         return (holders.isEmpty()
                         ? ask.apply(peer)

@@ -63,7 +63,13 @@ public final class PeerReader {
     private record Lap(long startMs, long position, long peerPosition) {}
 
     /** A leader is followed while it stays fresh. Any other peer is copied until it has no more to give. */
-    PeerReader(HostedReplica replica, Activity activity, Answer peer, boolean leader, FailedDonors failedDonors, Consumer<Ending> onEnd) {
+    PeerReader(
+            HostedReplica replica,
+            Activity activity,
+            Answer peer,
+            boolean leader,
+            FailedDonors failedDonors,
+            Consumer<Ending> onEnd) {
         this.replica = replica;
         this.leader = leader;
         this.failedDonors = failedDonors;
@@ -135,7 +141,9 @@ public final class PeerReader {
                 .thenComposeAsync(
                         reply -> store(Answer.of(host, address(), reply.getStreamReply(), sentMs), bulk),
                         host.resources().loop())
-                .whenCompleteAsync((_, failure) -> judgeDonor(bulk, failure), host.resources().loop());
+                .whenCompleteAsync(
+                        (_, failure) -> judgeDonor(bulk, failure),
+                        host.resources().loop());
     }
 
     /** An embedded reader is rationed on purpose, and has no log to turn to. */

@@ -141,7 +141,8 @@ public final class StreamPuller {
     }
 
     private PeerReader readPeer(PeerSurvey.Answer peer, boolean leader) {
-        return new PeerReader(replica, activity.child(), peer, leader, failedDonors, ending -> peerEnded(peer.address(), ending));
+        return new PeerReader(
+                replica, activity.child(), peer, leader, failedDonors, ending -> peerEnded(peer.address(), ending));
     }
 
     private void peerEnded(String address, PeerReader.Ending ending) {

@@ -117,9 +117,13 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey, FailedDonors 
     public CompletableFuture<Optional<Source>> donorOfBase(long pushId, long position) {
         List<String> neighbours = replica.peers().inRegion();
         Predicate<Answer> hasMore = peer -> holds(pushId).test(peer)
-                || (neighbours.contains(peer.address()) && !failed.passesOver(peer.address()) && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
+                || (neighbours.contains(peer.address())
+                        && !failed.passesOver(peer.address())
+                        && peer.reply().getPartialBasesOrDefault(pushId, 0) > position);
         // A follower leaves other regions to its leader, so that the base crosses to this one once.
-        return (leader().filter(peer -> !failed.contains(peer)).isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
+        return (leader().filter(peer -> !failed.contains(peer)).isPresent()
+                        ? survey.first(neighbours, hasMore)
+                        : survey.nearest(replica.peers(), hasMore))
                 .thenApply(donor -> donor.map(Source.Donor::new));
     }
 
@@ -155,7 +159,9 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey, FailedDonors 
     }
 
     private boolean canLead(Answer peer) {
-        return !lacksWrites(peer) && !failed.passesOver(peer.address()) && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+        return !lacksWrites(peer)
+                && !failed.passesOver(peer.address())
+                && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
     }
 
     private boolean lacksWrites(Answer peer) {
