@@ -145,10 +145,10 @@ def test_a_url_may_have_a_login_and_a_path(server: Server, connect: Callable[...
     assert "authorization: Basic YW5uOnBAc3M=" in server.heads[0]
 
 
-def certificate(folder: Path, name: str) -> Path:
-    """Self-signed, for 127.0.0.1."""
+def certificate(folder: Path, name: str, *issuer: str) -> Path:
+    """For 127.0.0.1. It is self-signed unless options name an issuer."""
     request = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem"
-    command = [*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"]
+    command = [*request.split(), "-addext", "subjectAltName=IP:127.0.0.1", *issuer]
     subprocess.run(command, cwd=folder, check=True, capture_output=True)
     return folder / f"{name}.pem"
 
@@ -198,6 +198,21 @@ def test_a_farewell_after_an_answer_is_not_taken_for_it(server: Server, connect:
     run("delete", 1)
     assert run("get", 1).value == {"n": 2}
     assert server.connections == 2
+
+
+def test_an_intermediate_authority_is_trusted_without_its_root(
+    server: Server, connect: Callable[..., Run], tmp_path: Path
+) -> None:
+    """H1935."""
+    root = certificate(tmp_path, "root")
+    own = certificate(tmp_path, "own", "-CA", str(root), "-CAkey", str(root.with_suffix(".key")))
+    node = certificate(tmp_path, "node", "-CA", str(own), "-CAkey", str(own.with_suffix(".key")))
+    (tmp_path / "password").write_text("first")
+    server.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.tls.load_cert_chain(node, node.with_suffix(".key"))
+    server.script = [[ok(3)]]
+    run = connect(server.url.replace("http", "https"), credentials=tarn.Credentials(tmp_path / "password", own))
+    assert run("get", 1).value == {"n": 3}
 
 
 @pytest.mark.parametrize("through_httpx", [False, True])

@@ -12,6 +12,13 @@ import httpx
 _RECONNECT_S = 6.0
 
 
+def _trusting(authorities: str) -> ssl.SSLContext:
+    tls = ssl.create_default_context(cadata=authorities)
+    # A cluster's authority may be an intermediate, whose root isn't in the file.
+    tls.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    return tls
+
+
 class Credentials:
     """A user's password file and the cluster's ca.pem. Both are read for each request, so they can be rotated."""
 
@@ -19,7 +26,7 @@ class Credentials:
         self._password_file = Path(password_file)
         self._ca_file = Path(ca_file)
         self._trusted = self._ca_file.read_text()
-        self.tls = ssl.create_default_context(cadata=self._trusted)
+        self.tls = _trusting(self._trusted)
         self._reconnect_until = 0.0
 
     def httpx_options(self) -> dict[str, Any]:
@@ -36,7 +43,7 @@ class Credentials:
         trusted = self._ca_file.read_text() or self._trusted
         if trusted != self._trusted:
             # A context can gain authorities, but never lose one.
-            self.tls = ssl.create_default_context(cadata=trusted)
+            self.tls = _trusting(trusted)
             self._reconnect_until = time.monotonic() + _RECONNECT_S
             self._trusted = trusted
         password = self._password_file.read_text().strip()

@@ -1,5 +1,6 @@
 package dev.tarn.security;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** What a process's security files said at one time. Immutable. */
 public final class Keys {
@@ -33,7 +35,7 @@ public final class Keys {
         keyManagers.init(keys, new char[0]);
         KeyStore trusted = emptyStore();
         for (X509Certificate authority : authorities) {
-            trusted.setCertificateEntry(authority.getSerialNumber().toString(), authority);
+            trusted.setCertificateEntry(String.valueOf(trusted.size()), authority);
         }
         trustManagers = TrustManagerFactory.getInstance("PKIX");
         trustManagers.init(trusted);
@@ -56,6 +58,12 @@ public final class Keys {
     }
 
     /** Only a node knows the users. */
+    /** As the TLS contexts have them. */
+    @VisibleForTesting
+    List<X509Certificate> trusted() {
+        return List.of(((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers());
+    }
+
     public Access access() {
         return access;
     }
