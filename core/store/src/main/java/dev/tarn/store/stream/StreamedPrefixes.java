@@ -11,7 +11,6 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.protocol.get.ListedKeys;
-import dev.tarn.store.memory.MemoryBudget;
 import dev.tarn.store.stream.StreamEntry.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +30,6 @@ import java.util.function.IntPredicate;
  * loses its repeats when it is full. Changes take a lock, and any thread reads without one.
  */
 public final class StreamedPrefixes implements AutoCloseable {
-    private static final MemoryBudget HEAP = MemoryBudget.shareOfHeap(6);
     private static final int BYTES_PER_BUCKET = 512;
 
     /** Of one prefix. With so many from a cut on, a list is refused whatever older keys there are. */
@@ -43,13 +41,16 @@ public final class StreamedPrefixes implements AutoCloseable {
 
     private final StreamStore store;
     private final KeyPlacement placement;
-    private final MemoryBudget budget;
+    private final long datasetId;
+    private final PrefixHeap heap;
     private final long listenedFrom;
     private volatile AtomicReferenceArray<Bucket> buckets = new AtomicReferenceArray<>(new Bucket[] {EMPTY});
     private volatile int count = 1;
     private volatile long readTo;
     private volatile boolean dropped;
-    private long takenBytes;
+
+    /** Once it has been dropped, what it had then. */
+    private volatile long takenBytes;
 
     /** The bytes below the size never change. */
     private record Bucket(byte[] bytes, int size) {
@@ -67,14 +68,16 @@ public final class StreamedPrefixes implements AutoCloseable {
     }
 
     /** It takes the place of any that the store had. */
-    public StreamedPrefixes(StreamStore store, KeyPlacement placement) {
-        this(store, placement, HEAP);
+    public StreamedPrefixes(StreamStore store, KeyPlacement placement, long datasetId) {
+        this(store, placement, datasetId, PrefixHeap.OF_PROCESS);
     }
 
-    StreamedPrefixes(StreamStore store, KeyPlacement placement, MemoryBudget budget) {
+    StreamedPrefixes(StreamStore store, KeyPlacement placement, long datasetId, PrefixHeap heap) {
         this.store = store;
         this.placement = placement;
-        this.budget = budget;
+        this.datasetId = datasetId;
+        this.heap = heap;
+        heap.add(this);
         listenedFrom = store.listen(this::add);
     }
 
@@ -86,6 +89,19 @@ public final class StreamedPrefixes implements AutoCloseable {
     /** Whether it has given up for lack of memory. A new one may fit once the stream has been trimmed. */
     public boolean isDropped() {
         return dropped;
+    }
+
+    /** Whether it has given up, and others have since freed enough for a new one. */
+    public boolean wouldFitAgain() {
+        return dropped && heap.hasRoomForDropped(datasetId);
+    }
+
+    long datasetId() {
+        return datasetId;
+    }
+
+    long sizeBytes() {
+        return takenBytes;
     }
 
     /** Reads the next few megabytes of what the store held at the start. It blocks, and throws what {@link StreamStore#readChunk} does. */
@@ -109,7 +125,7 @@ public final class StreamedPrefixes implements AutoCloseable {
             throw TarnException.remote(
                     ErrorCode.TOO_LARGE,
                     "The dataset's streamed keys are too many for this server's heap, so it can't list them until the"
-                            + " next checkpoint or push");
+                            + " next checkpoint or push, or until other datasets free some");
         }
         if (bucket.size > maxBytes) {
             return false;
@@ -146,6 +162,7 @@ public final class StreamedPrefixes implements AutoCloseable {
             synchronized (this) {
                 set(index, tidied(buckets.get(index), _ -> true, 0));
             }
+            heap.makeRoom();
         }
     }
 
@@ -159,6 +176,7 @@ public final class StreamedPrefixes implements AutoCloseable {
                         start + EntryLayout.STREAM.headerBytes(),
                         EntryLayout.keyLength(bytes, start),
                         StreamLayout.offset(bytes, start));
+                heap.makeRoom();
             }
         });
     }
@@ -237,27 +255,33 @@ public final class StreamedPrefixes implements AutoCloseable {
         return kept;
     }
 
-    private void set(int index, Bucket bucket) {
+    private synchronized void set(int index, Bucket bucket) {
         if (dropped) {
             return;
         }
         int more = bucket.bytes.length - buckets.get(index).bytes.length;
-        if (more != 0 && !budget.take(more)) {
-            close();
-            return;
+        if (more != 0) {
+            heap.take(more);
+            takenBytes += more;
         }
-        takenBytes += more;
         buckets.set(index, bucket);
     }
 
     /** Gives its memory back. */
-    @Override
-    public synchronized void close() {
+    synchronized void drop() {
+        if (dropped) {
+            return;
+        }
         dropped = true;
         for (int index = 0; index < buckets.length(); index++) {
             buckets.set(index, EMPTY);
         }
-        budget.giveBack(takenBytes);
-        takenBytes = 0;
+        heap.take(-takenBytes);
+    }
+
+    @Override
+    public void close() {
+        drop();
+        heap.remove(this);
     }
 }

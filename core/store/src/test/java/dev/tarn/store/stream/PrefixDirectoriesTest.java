@@ -14,7 +14,6 @@ import dev.tarn.store.base.Base;
 import dev.tarn.store.base.DamagedBaseException;
 import dev.tarn.store.base.PrefixDirectory;
 import dev.tarn.store.base.SpareBase;
-import dev.tarn.store.memory.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +86,7 @@ class PrefixDirectoriesTest {
         Map<String, Long> last = new HashMap<>();
         for (int life = 0; life < 3; life++) {
             try (StreamStore store = StreamStore.open(dir, 1 << 16);
-                    StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT)) {
+                    StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT, 1)) {
                 assertThat(prefixes.isCaughtUp()).isEqualTo(life == 0);
                 for (int write = 0; write < 3_000; write++) {
                     String key = random.nextInt(100) + "," + random.nextInt(40);
@@ -114,7 +113,7 @@ class PrefixDirectoriesTest {
     @Test
     void aReaderMissesNoKeyWhileTheTableGrows() {
         try (StreamStore store = StreamStore.open(dir, 1 << 20);
-                StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT)) {
+                StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT, 1)) {
             var writer = CompletableFuture.runAsync(() ->
                     IntStream.range(0, 20_000).forEach(prefix -> put(store, keys(prefix + "", 2))));
             do {
@@ -128,12 +127,33 @@ class PrefixDirectoriesTest {
         }
     }
 
+    /** H1921. */
+    @Test
+    void theLargestDatasetGivesWayAndFitsAgainOnceTheOtherHasGone() {
+        PrefixHeap heap = new PrefixHeap(1 << 20);
+        try (StreamStore loudStore = StreamStore.open(dir.resolve("loud"), 1 << 20);
+                StreamStore quietStore = StreamStore.open(dir.resolve("quiet"), 1 << 20);
+                StreamedPrefixes loud = new StreamedPrefixes(loudStore, PLACEMENT, 1, heap)) {
+            for (int prefix = 0; loud.sizeBytes() < 900_000; prefix++) {
+                put(loudStore, keys(prefix + "", 100));
+            }
+            try (StreamedPrefixes quiet = new StreamedPrefixes(quietStore, PLACEMENT, 2, heap)) {
+                IntStream.range(0, 100).forEach(prefix -> put(quietStore, keys(prefix + "", 100)));
+
+                assertThat(list("7", keys -> quiet.addTo(keys, 0, Long.MAX_VALUE)))
+                        .hasSize(100);
+                assertThat(loud.isDropped()).isTrue();
+                assertThat(loud.wouldFitAgain()).isFalse();
+            }
+            assertThat(loud.wouldFitAgain()).isTrue();
+        }
+    }
+
     @Test
     void aHugePrefixIsRefusedAndTakesLittleMemory() {
-        MemoryBudget budget =
-                MemoryBudget.shareOfHeap((int) (Runtime.getRuntime().maxMemory() >> 20));
+        PrefixHeap heap = new PrefixHeap(1 << 20);
         try (StreamStore store = StreamStore.open(dir, 1 << 20);
-                StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT, budget)) {
+                StreamedPrefixes prefixes = new StreamedPrefixes(store, PLACEMENT, 1, heap)) {
             put(store, keys("small", 5));
             long end = put(store, keys("huge", 200_000)) + 1;
 
@@ -148,9 +168,7 @@ class PrefixDirectoriesTest {
 
             IntStream.range(0, 20).forEach(prefix -> put(store, keys(prefix + "", 5_000)));
             assertFails(ErrorCode.TOO_LARGE, () -> list("small", keys -> prefixes.addTo(keys, 0, Long.MAX_VALUE)));
-            assertThat(budget.take(1 << 20))
-                    .as("the memory of one that has given up")
-                    .isTrue();
+            assertThat(heap.takenBytes()).isZero();
         }
     }
 

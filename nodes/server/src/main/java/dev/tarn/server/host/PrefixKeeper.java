@@ -5,9 +5,10 @@ import dev.tarn.server.replica.Replica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.stream.StreamedPrefixes;
 
-/** Keeps the {@link StreamedPrefixes} of a dataset that is placed by a prefix: reads the stream once, and sweeps after each trim. */
+/** Keeps the {@link StreamedPrefixes} of a dataset that is placed by a prefix: reads the stream once, sweeps after each trim, and makes one that was dropped again when it may fit. */
 final class PrefixKeeper {
     private static final long RETRY_MS = 1_000;
+    private static final long REVIEW_MS = 5_000;
 
     private final HostedReplica replica;
     private final Replica view;
@@ -24,11 +25,14 @@ final class PrefixKeeper {
         sweptTo = view.stream().state().trim();
         if (placement.columns() > 0) {
             begin();
+            activity.after(REVIEW_MS, () -> activity.repeat(REVIEW_MS, this::work));
         }
     }
 
     private void begin() {
-        view.setPrefixes(new StreamedPrefixes(view.stream(), placement));
+        close();
+        view.setPrefixes(
+                new StreamedPrefixes(view.stream(), placement, view.id().datasetId()));
     }
 
     /** Call it on the loop, at the start and whenever the stream may have been trimmed. */
@@ -43,6 +47,8 @@ final class PrefixKeeper {
         } else if (trim > sweptTo) {
             sweptTo = trim;
             run(prefixes.isDropped() ? this::begin : prefixes::sweep);
+        } else if (prefixes.wouldFitAgain()) {
+            run(this::begin);
         }
     }
 

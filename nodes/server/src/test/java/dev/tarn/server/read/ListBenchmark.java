@@ -91,7 +91,7 @@ final class ListBenchmark implements GetService.Exchange {
         Base base = Base.open(dir.resolve("base"));
         StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES);
         Replica replica = new Replica(new ReplicaId(1, 0), stream, _ -> {});
-        replica.setPrefixes(new StreamedPrefixes(stream, PLACEMENT));
+        replica.setPrefixes(new StreamedPrefixes(stream, PLACEMENT, 1));
         BlockTotals totals = BlockTotals.NONE;
         for (int first = 0; first < rows.size(); first += 500) {
             BlockBuilder builder = new BlockBuilder(1);
