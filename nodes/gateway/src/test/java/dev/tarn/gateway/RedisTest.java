@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Session;
 import dev.tarn.gateway.redis.RedisCluster;
+import dev.tarn.known.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -31,6 +32,16 @@ class RedisTest {
 
         gateway.reachesAServer = false;
         assertThat(gateway.redis("CLUSTER INFO\n")).contains("cluster_state:fail");
+    }
+
+    /** Lettuce learns the cluster from this reply alone. */
+    @Test
+    @KnownBug(value = "H1968", failsWith = "the gateways that Lettuce learns of")
+    void theListOfNodesNamesTheOtherGateways() throws IOException {
+        gateway.otherGateways.add(new RedisCluster.Node("west.test", 7001));
+        assertThat(gateway.redis("CLUSTER NODES\n"))
+                .as("the gateways that Lettuce learns of")
+                .contains("west.test:7001");
     }
 
     @ParameterizedTest
