@@ -43,6 +43,11 @@ A running node also drops a damaged copy that is out of sync, in `Truncations`. 
 
 **A lead that was not tried.** A late registration of a dead process could displace a live one which a new leader of the quorum has not yet heard (`PresumedSessions`). That would cost the node until its restart, but no write.
 
+## The recorded run
+
+`lab/check/run late` holds single requests between log nodes. One run of five minutes, on the fixed code, held 30 changes of the in-sync set and 46 other requests in four faults. All 34,927 saved writes were in the log, and no promise was broken.
+It was not run on 0.6.0, so it isn't known whether it would meet S1890 by chance.
+
 ## Ending a halt
 
 A replica can't go on merely because the log has its own last record. One that halted on a peer's word always passes that test, so wiping the only replica with the lost records would have hidden the loss, and no feed would have been rewound.

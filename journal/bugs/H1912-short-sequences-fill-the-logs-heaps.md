@@ -8,8 +8,8 @@
 
 **Fix.** A client's sequences share a producer in turn (`SpareAppenders`). A log node forgets a producer once it can repeat nothing, and turns new ones away past a share of its heap (`Producers`). `FetchSessions` bounds the sessions. [The list of bounds](../log-bounds.md) has the reasons.
 
-**Tests.** `CrowdsIT` has a flood of writers, sequences that follow each other, and sessions. `ProducersTest` has the times and the shares.
+**Tests.** `CrowdsIT` has a flood of writers, sequences that follow each other, and sessions, and all three fail on 0.6.0. `ProducersTest` has the times and the shares.
 
-**Script.** It saved 2,636 batches with no failure, and the live heap stayed at 45 to 47 MB of 128.
+**Script.** It saved 2,636 batches with no failure, and the live heap stayed at 45 to 47 MB of 128. Its control passed. Each was one run.
 
 **Cost.** Past the share, a new writer gets `OVERLOADED` and a new task waits. A closed sequence's threads and connections last 10 s longer.

@@ -8,8 +8,8 @@
 
 **Fix.** `RequestRoom` lets small requests pass always, and keeps room for followers. `GuardedSelector` closes a request that makes no progress for 2 s while the room is full, and one that has waited 5 s for room. See [the list of bounds](../log-bounds.md).
 
-**Tests.** `CrowdsIT.writersThatVanishInTheMiddleOfTheirRequestsKeepNobodyOut` fills both ports of three real nodes. `GuardedSelectorTest` has slow and trickling requests.
+**Tests.** `CrowdsIT.writersThatVanishInTheMiddleOfTheirRequestsKeepNobodyOut` fills both ports of three real nodes, and fails on 0.6.0. `GuardedSelectorTest` has slow and trickling requests.
 
-**Script.** None of 40 writes failed, and the slowest took 0.3 s.
+**Script.** None of 40 writes failed, and the slowest took 0.3 s. Its control passed. Each was one run.
 
 **Cost.** While the room is full, a request that moves at under 8 KiB a second is closed.

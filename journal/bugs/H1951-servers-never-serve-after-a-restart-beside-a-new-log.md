@@ -8,6 +8,6 @@
 
 **Fix.** A server saves that beside its control state, until a fresh state clears it.
 
-**Test.** `LostRecordsTest.serversThatRestartTogetherAfterTheWholeLogIsLostServeWhatTheyHave` failed without it.
+**Test.** `LostRecordsTest.serversThatRestartTogetherAfterTheWholeLogIsLostServeWhatTheyHave` failed without it. The tester's script passed with one server in the region, in one run.
 
 **Cost.** One small file, while the log is lost.

@@ -8,6 +8,6 @@
 
 **Fix.** Every path through `afterLoss` passes the witnessed ticks.
 
-**Test.** `OldDiskIT.aRebuiltDiskPassesTheTicksOfOneWhoseClockWasAhead` failed without it.
+**Test.** `OldDiskIT.aRebuiltDiskPassesTheTicksOfOneWhoseClockWasAhead` failed without it. The tester's script passed, in one run.
 
 **Cost.** None.

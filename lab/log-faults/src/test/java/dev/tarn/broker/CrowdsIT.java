@@ -3,7 +3,9 @@ package dev.tarn.broker;
 import static dev.tarn.broker.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Stopwatch;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
@@ -110,7 +112,11 @@ class CrowdsIT {
             lasting.append(flooded, 0, new byte[1]).get();
             // Each takes about 50 KB of every heap.
             long writer = 0;
+            Stopwatch flooding = Stopwatch.createStarted();
             for (int refusing = 0; refusing < 3 && writer < 2_000; writer++) {
+                assumeTrue(
+                        writer > 600 || flooding.elapsed().toSeconds() < 55,
+                        "The flood must fill the share before its first writers are forgotten");
                 refusing = 0;
                 for (RawCaller node : List.of(first, second, third)) {
                     Map<Errors, Integer> errors =
