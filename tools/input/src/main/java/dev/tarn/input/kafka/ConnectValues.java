@@ -95,8 +95,9 @@ final class ConnectValues {
             object.properties().forEach(member -> convertMember(member, schema, type, column));
         } else if (value.isTextual() && schema.path("name").asText().equals(CONNECT + "Decimal")) {
             requireBytes(type, column);
-        } else if (value.isNumber() && Times.typeName(type) instanceof String typeName) {
-            return spell(value, schema, typeName, column);
+        } else if (value.isNumber()) {
+            String typeName = Times.typeName(type);
+            return typeName == null ? value : spell(value, schema, typeName, column);
         }
         return value;
     }
@@ -105,9 +106,11 @@ final class ConnectValues {
         String path = column.isEmpty() ? member.getKey() : column + "." + member.getKey();
         if (type.getType() == Schema.Type.MAP) {
             member.setValue(convert(member.getValue(), schema.path("values"), type.getValueType(), path));
-        } else if (type.getType() == Schema.Type.RECORD
-                && Names.find(type, member.getKey()) instanceof Schema.Field field) {
-            member.setValue(convert(member.getValue(), field(schema, member.getKey()), field.schema(), path));
+        } else if (type.getType() == Schema.Type.RECORD) {
+            Schema.Field field = Names.find(type, member.getKey());
+            if (field != null) {
+                member.setValue(convert(member.getValue(), field(schema, member.getKey()), field.schema(), path));
+            }
         }
     }
 
