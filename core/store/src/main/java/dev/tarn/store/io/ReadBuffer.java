@@ -5,52 +5,79 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Aligned memory for direct reads, which is reused. One thread at a time uses it. */
+/** Aligned memory for direct reads. It holds none between uses, and one thread at a time uses it. */
 public final class ReadBuffer {
-    /** This much lies in a huge page, so that a read is one piece for the kernel and the disk. */
-    private static final int USUAL_BYTES = 512 << 10;
+    /** Their parts lie in huge pages, so that a read is one piece for the kernel and the disk. */
+    private static final List<Pool> POOLS = List.of(new Pool(64 << 10), new Pool(512 << 10), new Pool(2 << 20));
 
-    /** Up to this much is kept too. Only the pages that have been used take memory. */
-    private static final int KEPT_BYTES = 2 << 20;
-
-    private static Iterator<MemorySegment> unusedParts = Collections.emptyIterator();
-
-    private @Nullable MemorySegment usual;
-    private @Nullable MemorySegment kept;
+    private MemorySegment memory = MemorySegment.NULL;
+    private @Nullable Pool lender;
     private @Nullable Arena large;
 
-    /** Valid until it is released. */
+    /** How much memory taking so many bytes holds. */
+    public static long heldBytes(long bytes) {
+        Pool pool = poolFor(bytes);
+        return pool == null ? bytes : pool.partBytes;
+    }
+
+    /** At least so many bytes, which are valid until they are released. */
     @SuppressWarnings("MustBeClosedChecker") // The release closes it.
     public MemorySegment take(long bytes) {
-        if (bytes <= USUAL_BYTES) {
-            usual = usual == null ? partOfHugePages() : usual;
-            return usual;
+        Pool pool = poolFor(bytes);
+        if (pool == null) {
+            large = Arena.ofShared();
+            return NativeMemory.allocate(bytes, large);
         }
-        if (bytes <= KEPT_BYTES) {
-            kept = kept == null ? NativeMemory.allocate(KEPT_BYTES, Arena.ofAuto()) : kept;
-            return kept;
-        }
-        large = Arena.ofShared();
-        return NativeMemory.allocate(bytes, large);
+        memory = pool.take();
+        lender = pool;
+        return memory;
     }
 
     public void release() {
+        if (lender != null) {
+            lender.give(memory);
+            lender = null;
+        }
         if (large != null) {
             large.close();
             large = null;
         }
     }
 
-    private static synchronized MemorySegment partOfHugePages() {
-        if (!unusedParts.hasNext()) {
-            unusedParts = NativeMemory.allocate(2 * Libc.HUGE_PAGE_BYTES, Arena.ofAuto())
-                    .elements(MemoryLayout.sequenceLayout(USUAL_BYTES, JAVA_BYTE))
-                    .iterator();
+    private static @Nullable Pool poolFor(long bytes) {
+        for (Pool pool : POOLS) {
+            if (bytes <= pool.partBytes) {
+                return pool;
+            }
         }
-        return unusedParts.next();
+        return null;
+    }
+
+    /** It grows to the most parts that have been in use at once. */
+    private static final class Pool {
+        final int partBytes;
+        private final Deque<MemorySegment> free = new ArrayDeque<>();
+
+        Pool(int partBytes) {
+            this.partBytes = partBytes;
+        }
+
+        synchronized MemorySegment take() {
+            if (free.isEmpty()) {
+                NativeMemory.allocate(Libc.HUGE_PAGE_BYTES, Arena.ofAuto())
+                        .elements(MemoryLayout.sequenceLayout(partBytes, JAVA_BYTE))
+                        .forEach(free::add);
+            }
+            return free.pop();
+        }
+
+        synchronized void give(MemorySegment part) {
+            free.push(part);
+        }
     }
 }

@@ -48,6 +48,16 @@ final class ColdEntry {
         return (length + DirectFile.BLOCK_BYTES - 1) & -DirectFile.BLOCK_BYTES;
     }
 
+    /** Moves it to an earlier place in the memory that its buffer is a part of, and returns where it ends there. */
+    long moveTo(Mapping memory, long at) {
+        if (probe.mapping().id != 0) {
+            return at;
+        }
+        MemorySegment.copy(buffer, skipped(), memory.memory(), at, place.size());
+        probe.redirect(memory, at);
+        return at + place.size();
+    }
+
     /** Takes its buffer, and fills that from memory if it can. Otherwise the disk must be read. */
     boolean fetchFromMemory(MemorySegment memory, long at) {
         buffer = memory.asSlice(at, length);

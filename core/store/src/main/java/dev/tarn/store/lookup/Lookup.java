@@ -11,6 +11,7 @@ import dev.tarn.store.stream.StreamState;
 import dev.tarn.store.stream.StreamStore;
 import java.lang.foreign.Arena;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one entry of one store at a time, for one thread. It throws {@link Failed} and {@link Cold}. */
@@ -20,6 +21,7 @@ public final class Lookup {
 
     private final LookupBatch batch = new LookupBatch();
     private final ColdPagePolicy coldPages;
+    private final IntConsumer beforeCopying;
 
     /** What to do about an entry whose file is not in memory. */
     public enum ColdPagePolicy {
@@ -58,6 +60,12 @@ public final class Lookup {
     }
 
     public Lookup(ColdPagePolicy coldPages) {
+        this(coldPages, _ -> {});
+    }
+
+    /** @param beforeCopying is told the size of each entry before that is read, and may wait or throw */
+    public Lookup(ColdPagePolicy coldPages, IntConsumer beforeCopying) {
+        this.beforeCopying = beforeCopying;
         this.coldPages = coldPages;
     }
 
@@ -98,6 +106,7 @@ public final class Lookup {
 
     private Result read(byte[] key, LookupSource source) {
         locate(key, source);
+        beforeCopying.accept(batch.locatedBytes(0));
         ColdEntry cold = coldPages == ColdPagePolicy.MAP ? null : ColdEntry.of(batch.probe(0));
         return checked(cold == null ? batch.read(0) : read(cold));
     }

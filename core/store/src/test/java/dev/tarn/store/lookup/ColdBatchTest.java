@@ -169,6 +169,24 @@ class ColdBatchTest {
         return round + " " + ("" + key).repeat(new Random(key * 1_000L + round).nextInt(8_000));
     }
 
+    @Test
+    void aWideBatchOfSmallEntriesHoldsLittleMoreThanTheirBytes() {
+        int keys = 10_000;
+        base.close();
+        base = sealedBase(dir.resolve("wide"), keys);
+        leaveMemory();
+        LookupBatch batch = batch(stream, base, 0, keys + 5);
+        batch.locate();
+        assertThat(new ColdBatch(batch).heldBytes()).isLessThan(batch.locatedBytes(0, keys) + (2 << 20));
+
+        cache.resize(64 << 20);
+        assertThat(read(700)).isEqualTo(baseAnswers(700, 700));
+        assertThat(fetchAndRead(batch)).isEqualTo(baseAnswers(keys, keys + 5));
+        assertThat(diskReads).isEqualTo(keys - 700);
+        assertThat(read(keys + 5)).isEqualTo(baseAnswers(keys, keys + 5));
+        assertThat(diskReads).isZero();
+    }
+
     private void leaveMemory() {
         stream.residence().leaveMemory(cache);
         base.dataResidence().leaveMemory(cache);

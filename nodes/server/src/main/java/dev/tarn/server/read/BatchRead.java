@@ -276,7 +276,7 @@ final class BatchRead {
         return first == end && erased.isEmpty() && listed == null;
     }
 
-    /** Null if a patch can't be read. */
+    /** Null if a patch can't be read. Throws {@link Postponed}. */
     private @Nullable LookupSource ownersSource(Held held, int key) {
         HeldVersion patch = held.version().likelyPatch(hashes[key]);
         if (patch == null) {
@@ -285,12 +285,14 @@ final class BatchRead {
         int start = request.keyOffset(key);
         Supplier<byte[]> bytes = () -> Arrays.copyOfRange(request.keyBytes(), start, start + request.keyLength(key));
         try {
-            return partitions.using(
-                    held.version().needsExactOwner(patch, bytes)
-                            ? new RowReader(held.version().layers(), source().codec(), Lookup.ColdPagePolicy.MAP)
-                                    .owner(bytes.get())
-                                    .source()
-                            : patch.source());
+            if (!held.version().needsExactOwner(patch, bytes)) {
+                return partitions.using(patch.source());
+            }
+            RowReader reader = new RowReader(held.version().layers(), source().codec(), Lookup.ColdPagePolicy.MAP);
+            try (LaneRoom room = group.room) {
+                return partitions.using(
+                        reader.within(room, () -> reader.owner(bytes.get())).source());
+            }
         } catch (Lookup.Failed failure) {
             if (failure.code() == ErrorCode.CORRUPT) {
                 held.replica().reportDamage(failure.damagedBase(), "a read found a damaged patch");

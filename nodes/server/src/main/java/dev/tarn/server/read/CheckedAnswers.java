@@ -11,8 +11,8 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.DatasetView;
-import dev.tarn.server.rows.LargeMerges;
 import dev.tarn.server.rows.RowReader;
+import dev.tarn.server.rows.RowRoom;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.lookup.DerivedValues;
 import dev.tarn.store.lookup.Lookup;
@@ -35,6 +35,7 @@ final class CheckedAnswers {
     private final @Nullable ViewRead view;
     private final ByteBuf out;
     private final ReadTier lane;
+    private final LaneRoom room;
     private long valueBytes;
     private long examinedBytes;
     private boolean hasAbsent;
@@ -43,6 +44,7 @@ final class CheckedAnswers {
     /** @param storedBytes what the reply holds already */
     CheckedAnswers(ReadGroup group, DatasetView dataset, @Nullable ViewRead view, ByteBuf out, int storedBytes) {
         lane = group.lane;
+        room = group.room;
         lookups = group.lookups;
         derived = group.derived;
         codec = dataset.codec();
@@ -54,7 +56,7 @@ final class CheckedAnswers {
 
     /** @param lookup the key's number among the look-ups */
     void write(int lookup, Held held) {
-        try {
+        try (room) {
             writeAnswer(lookup, held);
         } catch (TarnException e) {
             // One row that doesn't fit the view fails the whole request, so its caller needs to know which.
@@ -79,13 +81,14 @@ final class CheckedAnswers {
     }
 
     private void read(int lookup, Held held) {
+        room.beforeReading(lookups.locatedBytes(lookup));
         Result result = lookups.read(lookup);
         switch (result) {
             case FOUND -> writeStored(lookup, held);
             case ABSENT -> {
                 if (lookups.streamOffset() < 0 && held.version().likelyPatch(lookups.hash(lookup)) != null) {
                     // The patch has another key with a like hash.
-                    writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup)));
+                    writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup), room));
                 } else {
                     writeAbsent(lookups.streamOffset() + 1);
                 }
@@ -95,10 +98,7 @@ final class CheckedAnswers {
                         lookup,
                         held,
                         reader -> reader.resolve(
-                                lookups.entry(lookup),
-                                held.state(),
-                                view == null ? null : view.fields(),
-                                this::beforeMerging));
+                                lookups.entry(lookup), held.state(), view == null ? null : view.fields(), new Merge()));
             case CORRUPT -> refuseAsDamaged(held, lookups.damagedBase(lookup));
             case CLOSED -> refuse();
         }
@@ -113,21 +113,16 @@ final class CheckedAnswers {
             if (view == null || view.ifUnfinished == null) {
                 writeAbsent(position);
             } else {
-                writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup)));
+                writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup), room));
             }
         } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
-            keepAndWrite(
-                    lookup,
-                    view.purpose(),
-                    position,
-                    Long.MAX_VALUE,
-                    held.version().layers().beneath().decode(lookups.value()));
+            keepAndWrite(lookup, view.purpose(), position, Long.MAX_VALUE, decode(held));
         } else if (view != null && PackedValues.isPacked(bytes, start, length)) {
-            keepAndWrite(lookup, view.purpose(), position, Long.MAX_VALUE, PackedValues.unpack(lookups.value()));
+            keepAndWrite(lookup, view.purpose(), position, Long.MAX_VALUE, decode(held));
         } else if (lowestPosition > 0 && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A client decodes only what has position 0.
-            byte[] value = PackedValues.escape(held.version().layers().beneath().decode(lookups.value()));
+            byte[] value = PackedValues.escape(decode(held));
             writeValue(position, value, 0, value.length);
         } else {
             if (view != null) {
@@ -137,8 +132,15 @@ final class CheckedAnswers {
         }
     }
 
+    /** The value that has just been read. */
+    private byte[] decode(Held held) {
+        room.beforeCopying(lookups.valueLength());
+        return held.version().layers().beneath().decode(lookups.value(), room);
+    }
+
     private void writeResolved(int lookup, Held held, Function<RowReader, RowReader.Resolved> resolving) {
         examine(lookups.valueLength());
+        room.beforeCopying(lookups.valueLength());
         RowReader reader =
                 new RowReader(held.version().layers(), codec, lane.coldPages, view == null ? null : view.ifUnfinished);
         RowReader.Resolved resolved;
@@ -163,6 +165,9 @@ final class CheckedAnswers {
             // It isn't kept, since other views of these fields would find it.
             writeFound(resolved.position(), stored, 0, stored.length);
             return;
+        }
+        if (view != null) {
+            room.beforeCopying(PackedValues.unpackedBytes(stored));
         }
         byte[] value = view == null ? stored : PackedValues.unpack(stored);
         keepAndWrite(lookup, purposeOfMerged(held), resolved.position(), resolved.lastsUntilMs(), value);
@@ -193,13 +198,21 @@ final class CheckedAnswers {
         }
     }
 
-    /** Merging holds several copies of the row on the heap, and only the lane of large reads is bounded by that. */
-    private void beforeMerging(int bytes) {
-        LargeMerges.check(bytes, LargeMerges.MOST_BYTES);
-        if (bytes > LargeMerges.SMALL_ROW_BYTES && lane != ReadTier.LARGE) {
-            throw new Postponed(ReadTier.LARGE);
+    /** Counts a row's streamed parts as examined, since its answer may hold none of them. */
+    private final class Merge implements RowRoom {
+        private boolean counted;
+
+        @Override
+        public void beforeCopying(int bytes) {
+            room.beforeCopying(bytes);
         }
-        examine(bytes);
+
+        @Override
+        public void beforeMerging(long bytes) {
+            room.beforeMerging(bytes);
+            examine(counted ? 0 : bytes);
+            counted = true;
+        }
     }
 
     private void writeValue(long position, byte[] bytes, int start, int length) {
@@ -213,7 +226,7 @@ final class CheckedAnswers {
     }
 
     /** A small answer can take much work, so the size of the reply is no bound on it. */
-    private void examine(int bytes) {
+    private void examine(long bytes) {
         examinedBytes += bytes;
         Limits.check(
                 "The size in bytes of the records that a batch-get examines", examinedBytes, Limits.EXAMINED_BYTES);

@@ -28,6 +28,7 @@ final class ReadGroup {
     final ErasureSieve sieve = new ErasureSieve();
     final EntryCopier copier = new EntryCopier(lookups);
     final ColdBatch cold = new ColdBatch(lookups);
+    final LaneRoom room = new LaneRoom(this);
 
     final DerivedValues derived;
 

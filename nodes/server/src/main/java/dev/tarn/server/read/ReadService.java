@@ -10,6 +10,7 @@ import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.store.lookup.ColdBatch;
 import dev.tarn.store.lookup.DerivedValues;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -31,6 +32,12 @@ public final class ReadService implements GetService {
     private static final int MAX_WAIT_MS = 1000;
     /** Each request set aside is charged its size and this much more. */
     private static final int ASIDE_OVERHEAD_BYTES = 2048;
+
+    /** What a key's look-up holds on the heap, with its share of the arrays and of a slice's reads from the disk. */
+    private static final int KEY_HEAP_BYTES = 384;
+
+    /** A group that has grown past this is not kept as a spare. */
+    private static final int SPARE_HEAP_BYTES = 256 << 10;
 
     private final Loop loop;
     private final AsideReads asideReads;
@@ -157,8 +164,7 @@ public final class ReadService implements GetService {
             read.parse(request, exchange);
             if (admission == null || !admission.queues(read)) {
                 read.load = passQuota(read, group.waitedNanos, cutoff, ofPrefix);
-                read.admit(group.startMs);
-                if (!setAside(read, group.startNanos)) {
+                if (!admitOrSetAside(read, group)) {
                     return;
                 }
             }
@@ -199,7 +205,14 @@ public final class ReadService implements GetService {
     }
 
     /** False if the read can be answered now. */
-    private boolean setAside(BatchRead read, long startNanos) {
+    private boolean admitOrSetAside(BatchRead read, ReadGroup group) {
+        long startNanos = group.startNanos;
+        try {
+            read.admit(group.startMs);
+        } catch (Postponed e) {
+            postpone(read, e.lane, startNanos);
+            return true;
+        }
         if (read.isAhead() && read.waitMs() > 0) {
             Aside aside = new Aside(read);
             waiting.add(
@@ -274,6 +287,7 @@ public final class ReadService implements GetService {
         private final int priority;
         private final int timeoutMs;
         private final int keys;
+        private final AsideReads.Claim claim;
         private @Nullable LoadReport load;
 
         Aside(BatchRead read) {
@@ -286,9 +300,15 @@ public final class ReadService implements GetService {
             timeoutMs = read.timeoutMs();
             deadlineMs = loop.nowMs() + timeoutMs;
             charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
+            claim = new AsideReads.Claim(datasetId, heapBytes(keys) + (read.isCold() ? ColdBatch.heldBytes(keys) : 0));
             if (!asideReads.reserve(datasetId, charge)) {
                 throw shed("Too many reads of the dataset are waiting");
             }
+        }
+
+        /** The parsed request, and its look-ups. */
+        private long heapBytes(int lookups) {
+            return charge + (long) lookups * KEY_HEAP_BYTES;
         }
 
         void answer(ReadTier lane, long startNanos) {
@@ -308,9 +328,9 @@ public final class ReadService implements GetService {
                 }
             };
             if (lane == ReadTier.DISK) {
-                asideReads.runAtDisk(datasetId, new AtDisk(read));
+                asideReads.runAtDisk(new AtDisk(read));
             } else {
-                asideReads.run(datasetId, lane, read);
+                asideReads.run(claim, lane, read);
             }
         }
 
@@ -318,7 +338,7 @@ public final class ReadService implements GetService {
             private final AsideReads.Read read;
 
             AtDisk(AsideReads.Read read) {
-                super(keys, priority, timeoutMs, exchange.isOnItsThread() ? exchange::resume : mayBlock);
+                super(claim, keys, priority, timeoutMs, exchange.isOnItsThread() ? exchange::resume : mayBlock);
                 this.read = read;
             }
 
@@ -357,6 +377,10 @@ public final class ReadService implements GetService {
             if (bytes > group.lane.maxBytes && group.lane != ReadTier.LARGE) {
                 throw new Postponed(bytes > ReadTier.WAITING.maxBytes ? ReadTier.LARGE : ReadTier.WAITING);
             }
+            if (group.lane != ReadTier.LARGE
+                    && !asideReads.raise(claim, heapBytes(read.keys()) + group.cold.heldBytes())) {
+                throw new Postponed(group.lane);
+            }
             if (exchange.isOnItsThread()) {
                 DiskEvents.watchOnThisThread();
             }
@@ -382,9 +406,12 @@ public final class ReadService implements GetService {
         }
 
         private void clear(ReadGroup group, Runnable done) {
+            boolean small = heapBytes(group.lookups.count()) + group.lookups.buffer().length <= SPARE_HEAP_BYTES;
             group.cold.release();
             group.clear();
-            spareGroups.offerFirst(group);
+            if (small) {
+                spareGroups.offerFirst(group);
+            }
             done.run();
         }
     }

@@ -49,7 +49,8 @@ public final class KeyOrigins {
         origin.setPatchId(beneath.patch() ? beneath.pushId() : 0);
         Layers.Beneath alone = beneath.under(beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
         RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, ColdPagePolicy.LOAD);
-        byte[] pushed = below.pushedRow(key);
+        byte[] pushed =
+                LargeMerges.inTurn(LargeMerges.MOST_BYTES, turn -> below.within(turn, () -> below.pushedRow(key)));
         if (pushed != null) {
             origin.setPushedRow(unsafeWrap(pushed));
         }

@@ -1,41 +1,80 @@
 package dev.tarn.server.rows;
 
 import dev.tarn.protocol.Limits;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 
-/** Merging a row holds several copies of it on the heap. So scans and checks merge large rows one at a time, as gets do in their own lane. */
+/**
+ * Merging or unpacking a row holds several copies of it on the heap. Each thread has a share of the heap for small rows. Work on a
+ * larger row takes one of the process's turns, whether it is for a get, a scan or a check.
+ */
 public final class LargeMerges {
     public static final int COPIES = 8;
-    public static final int SMALL_ROW_BYTES = 2 << 20;
-    public static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / COPIES;
 
-    /** The process's, as the heap is. */
-    private static final ReentrantLock TURN = new ReentrantLock(true);
+    /** For the reads that have left their network thread. */
+    public static final int READ_THREADS = 16;
+
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** What a reading thread may hold without a turn. Together they have half of the heap. */
+    public static final long THREAD_BYTES =
+            HEAP_BYTES / 2 / (READ_THREADS + Runtime.getRuntime().availableProcessors());
+
+    public static final long SMALL_ROW_BYTES = Math.min(2 << 20, THREAD_BYTES / COPIES);
+    public static final long MOST_BYTES = HEAP_BYTES / COPIES;
+
+    private static final Semaphore TURNS = new Semaphore(turns(HEAP_BYTES), true);
 
     private LargeMerges() {}
 
-    public static void check(int bytes, long mostBytes) {
+    /** How many of the largest rows two thirds of a heap can merge at once. */
+    public static int turns(long heapBytes) {
+        return Math.clamp(heapBytes * 2 / 3 / COPIES / Limits.REQUEST_BYTES, 1, READ_THREADS);
+    }
+
+    public static void check(long bytes, long mostBytes) {
         Limits.check("For this server's heap, the size in bytes of a row that has updates", bytes, mostBytes);
     }
 
-    /**
-     * Blocks if the row is large. Throws TOO_LARGE if it has more than so many bytes.
-     *
-     * @param merge is given what it must call before it reads so many bytes
-     */
-    public static <T> T inTurn(long mostBytes, Function<IntConsumer, T> merge) {
-        try {
-            return merge.apply(bytes -> {
-                check(bytes, mostBytes);
-                if (bytes > SMALL_ROW_BYTES && !TURN.isHeldByCurrentThread()) {
-                    TURN.lock();
-                }
-            });
-        } finally {
-            if (TURN.isHeldByCurrentThread()) {
-                TURN.unlock();
+    /** Blocks if the row is large, so calls must not nest. Throws TOO_LARGE if it has updates and more than so many bytes. */
+    public static <T> T inTurn(long mostBytes, Function<RowRoom, T> merge) {
+        try (Turn turn = new Turn(mostBytes)) {
+            return merge.apply(turn);
+        }
+    }
+
+    /** Waits for a turn at the first large row, and keeps that until it is closed. */
+    public static final class Turn implements RowRoom, AutoCloseable {
+        private final long mostBytes;
+        private boolean taken;
+
+        public Turn(long mostBytes) {
+            this.mostBytes = mostBytes;
+        }
+
+        @Override
+        public void beforeCopying(int bytes) {
+            takeFor(bytes);
+        }
+
+        @Override
+        public void beforeMerging(long bytes) {
+            check(bytes, mostBytes);
+            takeFor(bytes);
+        }
+
+        private void takeFor(long bytes) {
+            if (bytes > SMALL_ROW_BYTES && !taken) {
+                TURNS.acquireUninterruptibly();
+                taken = true;
+            }
+        }
+
+        @Override
+        public void close() {
+            if (taken) {
+                taken = false;
+                TURNS.release();
             }
         }
     }

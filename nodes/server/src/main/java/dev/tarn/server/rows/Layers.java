@@ -170,6 +170,15 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             return base == null ? Coding.PLAIN : base.coding();
         }
 
+        /** The same as {@link #decode(byte[])}, once there is room for the value. */
+        public byte[] decode(byte[] stored, RowRoom room) {
+            room.beforeCopying(
+                    Coding.mayBeCompressed(stored)
+                            ? coding().decodedBytes(stored)
+                            : PackedValues.unpackedBytes(stored));
+            return decode(stored);
+        }
+
         /** The value that is stored in this form. */
         public byte[] decode(byte[] stored) {
             return Coding.mayBeCompressed(stored) ? coding().decode(stored) : PackedValues.unpack(stored);

@@ -30,7 +30,7 @@ import dev.tarn.store.stream.StreamStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what keys read as in one version, on one thread. It throws what a {@link Lookup} does. */
@@ -48,6 +48,9 @@ public final class RowReader {
     private byte @Nullable [] lastKey;
 
     private Layers lastOwner;
+
+    /** That of the call which is under way. */
+    private RowRoom room = RowRoom.UNBOUNDED;
 
     /**
      * What a key reads as.
@@ -89,7 +92,7 @@ public final class RowReader {
         version = layers;
         lastOwner = layers;
         this.codec = codec;
-        lookup = new Lookup(coldPages);
+        lookup = new Lookup(coldPages, bytes -> room.beforeCopying(bytes));
         erasures = new StreamErasures(layers.stream(), codec.placement());
     }
 
@@ -127,21 +130,29 @@ public final class RowReader {
                 && stored(version, key) != null;
     }
 
-    public Resolved read(byte[] key) {
-        return read(key, _ -> {});
+    /** Runs calls of this reader, which then ask for room before each entry that they read, unpack or merge. */
+    public <T> T within(RowRoom given, Supplier<T> calls) {
+        RowRoom before = room;
+        room = given;
+        try {
+            return calls.get();
+        } finally {
+            room = before;
+        }
     }
 
-    /** The same, and it first tells about how many bytes are to be read. */
-    public Resolved read(byte[] key, IntConsumer beforeReading) {
+    public Resolved read(byte[] key, RowRoom given) {
+        return within(given, () -> read(key));
+    }
+
+    public Resolved read(byte[] key) {
         StreamState state = version.stream().state();
         long erasedAt = erasures.offsetOf(key);
         if (erasedAt >= 0) {
             return new Resolved(null, erasedAt + 1, Long.MAX_VALUE);
         }
         StreamEntry entry = find(key);
-        return entry == null
-                ? Resolved.of(pushedRow(key), 0, Long.MAX_VALUE)
-                : resolve(entry, state, null, beforeReading);
+        return entry == null ? Resolved.of(pushedRow(key), 0, Long.MAX_VALUE) : resolve(entry, state, null, room);
     }
 
     /**
@@ -150,16 +161,18 @@ public final class RowReader {
      * @param found the key's delta, put or delete
      * @param state the stream's from before that was looked up. A later one may have passed a write that renewed the key
      * @param fields if the caller wants only these, the others of a row that is too large may come back empty
-     * @param beforeReading is told about how many bytes are to be read
      */
-    public Resolved resolve(
-            StreamEntry found, StreamState state, @Nullable List<String> fields, IntConsumer beforeReading) {
+    public Resolved resolve(StreamEntry found, StreamState state, @Nullable List<String> fields, RowRoom given) {
+        return within(given, () -> resolve(found, state, fields));
+    }
+
+    private Resolved resolve(StreamEntry found, StreamState state, @Nullable List<String> fields) {
         StreamEntry entry = found;
         for (int tries = 0; tries < MAX_TRIES && entry != null; tries++) {
             try {
                 // A delta that was folded over a gap may have later additions without the sets before them.
                 Lookup.requireNoGapsSince(version.stream(), state);
-                return resolve(entry.key(), delta(entry), state, fields, beforeReading);
+                return resolve(entry.key(), delta(entry), state, fields);
             } catch (Overwritten _) {
                 entry = find(found.key());
             }
@@ -167,8 +180,7 @@ public final class RowReader {
         throw new TarnException(ErrorCode.UNAVAILABLE, "The key's row keeps changing while it is read");
     }
 
-    private Resolved resolve(
-            byte[] key, Delta found, StreamState state, @Nullable List<String> fields, IntConsumer beforeReading) {
+    private Resolved resolve(byte[] key, Delta found, StreamState state, @Nullable List<String> fields) {
         boolean expired = found.getOffset() < state.position() && Deltas.hasExpired(found, state.clock());
         Delta delta = expired ? Deltas.expired(found) : found;
         // Only a replica that has come this far is sure to have seen the clock pass.
@@ -179,7 +191,7 @@ public final class RowReader {
         }
         long bytes = size(delta);
         Limits.check("The size in bytes of a key's row", bytes, Limits.REQUEST_BYTES);
-        beforeReading.accept((int) bytes);
+        room.beforeMerging(bytes);
         byte[] row = delta.getHidesBase()
                 ? delta.hasRow() ? load(key, delta.getRow()).toByteArray() : null
                 : inBase(key);
@@ -187,8 +199,10 @@ public final class RowReader {
             if (delta.getChangesCount() == 0) {
                 return new Resolved(row, position, lastsUntilMs);
             }
-            beforeReading.accept(PackedValues.unpackedBytes(row));
+            room.beforeMerging(bytes - row.length + PackedValues.unpackedBytes(row));
             row = PackedValues.unpack(row);
+        } else if (row != null && !delta.getHidesBase()) {
+            room.beforeMerging(bytes + row.length);
         }
         return Resolved.of(
                 FieldChanges.apply(row, delta, part -> load(key, part), codec, ifUnfinished), position, lastsUntilMs);
@@ -263,7 +277,7 @@ public final class RowReader {
     /** Of a put in a checkpoint, which is coded as the base is. */
     private byte[] streamForm(byte[] coded) {
         return Coding.mayBeCompressed(coded)
-                ? PackedValues.escape(version.beneath().decode(coded))
+                ? PackedValues.escape(version.beneath().decode(coded, room))
                 : coded;
     }
 
@@ -332,7 +346,7 @@ public final class RowReader {
         byte[] stored = stored(layers, key);
         return stored == null || isDelete(layers, stored)
                 ? null
-                : layers.beneath().decode(stored);
+                : layers.beneath().decode(stored, room);
     }
 
     boolean isDelete(Layers layers, byte[] stored) {

@@ -3,6 +3,7 @@ package dev.tarn.server.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.protocol.get.Priority;
+import dev.tarn.server.read.AsideReads.Claim;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,7 +35,7 @@ class AsideReadsTest {
         AsideReads few = new AsideReads(threads::add, 1L << 30, () -> 0);
         List<Integer> order = new ArrayList<>();
         for (int dataset : List.of(1, 1, 1, 2, 3)) {
-            few.run(dataset, ReadTier.LARGE, done -> {
+            few.run(new Claim(dataset, 0), ReadTier.LARGE, done -> {
                 order.add(dataset);
                 done.run();
             });
@@ -50,12 +51,12 @@ class AsideReadsTest {
     void aBacklogOfLargeReadsDelaysAnotherDatasetByTwoOfThem() {
         List<Integer> order = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
-            reads.run(1, ReadTier.LARGE, done -> {
+            reads.run(new Claim(1, 0), ReadTier.LARGE, done -> {
                 order.add(1);
                 done.run();
             });
         }
-        reads.run(2, ReadTier.LARGE, done -> {
+        reads.run(new Claim(2, 0), ReadTier.LARGE, done -> {
             order.add(2);
             done.run();
         });
@@ -64,6 +65,62 @@ class AsideReadsTest {
             threads.remove().run();
         }
         assertThat(order).hasSize(101).startsWith(1, 1, 2);
+    }
+
+    @Test
+    void wideReadsWaitForRoomAndLeaveSomeToOtherDatasets() {
+        AsideReads small = new AsideReads(Runnable::run, 256 << 20, () -> 0);
+        Queue<Runnable> running = new ArrayDeque<>();
+        for (int i = 0; i < 100; i++) {
+            small.runAtDisk(heldIn(running, new Claim(1, 8 << 20)));
+            small.run(new Claim(1, 8 << 20), ReadTier.WAITING, running::add);
+        }
+        assertThat(running).hasSize(4);
+        small.runAtDisk(heldIn(running, new Claim(2, 8 << 20)));
+        assertThat(running).hasSize(5);
+
+        for (int dataset = 3; dataset < 100; dataset++) {
+            small.runAtDisk(heldIn(running, new Claim(dataset, 8 << 20)));
+        }
+        int ended = 0;
+        for (; !running.isEmpty(); ended++) {
+            assertThat(running).hasSizeLessThanOrEqualTo(8);
+            running.remove().run();
+        }
+        assertThat(ended).isEqualTo(200 + 98);
+    }
+
+    @Test
+    void aReadThatNeedsMoreThanItClaimedGetsThatOnlyIfThereIsRoom() {
+        AsideReads small = new AsideReads(Runnable::run, 256 << 20, () -> 0);
+        Queue<Runnable> running = new ArrayDeque<>();
+        Claim first = new Claim(1, 1 << 20);
+        Claim second = new Claim(1, 1 << 20);
+        small.runAtDisk(heldIn(running, second));
+        small.runAtDisk(heldIn(running, first));
+        assertThat(small.raise(first, 40 << 20)).isTrue();
+        assertThat(small.raise(second, 40 << 20)).isFalse();
+
+        running.remove().run();
+        small.runAtDisk(heldIn(running, second));
+        assertThat(running).hasSize(1);
+        running.remove().run();
+        assertThat(running).hasSize(1);
+        assertThat(small.raise(second, 40 << 20)).isTrue();
+    }
+
+    private static AsideReads.DiskRead heldIn(Queue<Runnable> running, Claim claim) {
+        return new AsideReads.DiskRead(claim, 1, Priority.NONE, 1000, Runnable::run) {
+            @Override
+            void start(long waitedNanos, int cutoff, Runnable done) {
+                running.add(done);
+            }
+
+            @Override
+            void refuse(int cutoff) {
+                throw new AssertionError("The read was refused");
+            }
+        };
     }
 
     /** The disk takes 10,000 reads a second, and gets 30,000 from clients that keep nothing back. */
@@ -76,21 +133,23 @@ class AsideReadsTest {
         for (int arrived = 0; arrived < 120_000; arrived++) {
             nowNanos = arrived * 100_000L / 3;
             boolean counts = arrived >= 60_000;
-            reads.runAtDisk(1, new AsideReads.DiskRead(1, Priority.draw(random.nextInt()), 100, Runnable::run) {
-                @Override
-                void start(long waitedNanos, int cutoff, Runnable done) {
-                    atDisk.add(done);
-                    if (counts) {
-                        waits.add(waitedNanos);
-                        cutoffs.add(cutoff);
-                    }
-                }
+            reads.runAtDisk(
+                    new AsideReads.DiskRead(
+                            new Claim(1, 64 << 10), 1, Priority.draw(random.nextInt()), 100, Runnable::run) {
+                        @Override
+                        void start(long waitedNanos, int cutoff, Runnable done) {
+                            atDisk.add(done);
+                            if (counts) {
+                                waits.add(waitedNanos);
+                                cutoffs.add(cutoff);
+                            }
+                        }
 
-                @Override
-                void refuse(int cutoff) {
-                    assertThat(cutoff).isPositive();
-                }
-            });
+                        @Override
+                        void refuse(int cutoff) {
+                            assertThat(cutoff).isPositive();
+                        }
+                    });
             if (arrived % 3 == 0 && !atDisk.isEmpty()) {
                 atDisk.remove().run();
             }

@@ -10,6 +10,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.Layers.Beneath;
+import dev.tarn.server.rows.RowRoom;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.lookup.Lookup;
 import dev.tarn.store.lookup.Lookup.ColdPagePolicy;
@@ -93,7 +94,7 @@ class BacklogTest {
                 follower.writer.write(leader.stream.readChunk(follower.position(), 1 << 20));
             }
 
-            assertThatThrownBy(() -> follower.reader(version).resolve(found, before, null, _ -> {}))
+            assertThatThrownBy(() -> follower.reader(version).resolve(found, before, null, RowRoom.UNBOUNDED))
                     .as("the delta has additions without the sets before them")
                     .isInstanceOfSatisfying(
                             TarnException.class,

@@ -21,6 +21,7 @@ import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.layer.CheckpointRows;
 import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.server.rows.RowReader;
+import dev.tarn.server.rows.RowRoom;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.base.Checkpoint;
@@ -90,7 +91,7 @@ class GrownRowsTest {
 
         StreamEntry entry = new Lookup(ColdPagePolicy.MAP).last(deltas.store(), KEY, 0);
         byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
-                .resolve(entry, stream.state(), List.of(longNames(4).getFirst()), _ -> {})
+                .resolve(entry, stream.state(), List.of(longNames(4).getFirst()), RowRoom.UNBOUNDED)
                 .value();
         assertThat((List<?>) codec.values().toRecord(row).get(longNames(4).getFirst()))
                 .map(item -> item.toString().length())
@@ -206,7 +207,7 @@ class GrownRowsTest {
         StreamEntry entry = new Lookup(ColdPagePolicy.MAP).last(deltas.store(), KEY, 0);
 
         byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
-                .resolve(entry, stream.state(), List.of("n"), _ -> {})
+                .resolve(entry, stream.state(), List.of("n"), RowRoom.UNBOUNDED)
                 .value();
 
         assertThat(codec.values().toRecord(row).get("n")).isEqualTo(7L);
@@ -229,7 +230,7 @@ class GrownRowsTest {
         List<String> wanted = List.of("second");
 
         byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
-                .resolve(entry, stream.state(), wanted, _ -> {})
+                .resolve(entry, stream.state(), wanted, RowRoom.UNBOUNDED)
                 .value();
 
         byte[] projected = codec.view(new View.Fields(wanted)).apply(ByteBuffer.wrap(row));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.KeyShare;
+import dev.tarn.server.rows.LargeMerges;
 import dev.tarn.server.rows.LayerComparison;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.RowCursor;
@@ -15,6 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +47,24 @@ class SmallHeapTest {
         assertThat(server.waitFor()).as(output).isZero();
     }
 
+    private static void scanAnUpdatedPushedRowOnManyThreads(Path dir) {
+        try (BareReplica replica = new BareReplica(dir, DATASET, Sizes.DEFAULT);
+                ExecutorService threads = Executors.newFixedThreadPool(16)) {
+            Layers version = replica.serve(replica.push(Map.of("k", Map.of("list", List.of("x".repeat(8_000_000))))));
+            replica.write(replica.under(1).append("k", Map.of("list", List.of("y")), 100));
+            Supplier<Integer> size = () -> LargeMerges.inTurn(
+                    LargeMerges.MOST_BYTES,
+                    turn -> replica.reader(version)
+                            .read("k".getBytes(UTF_8), turn)
+                            .value()
+                            .length);
+            List<CompletableFuture<Integer>> sizes = Stream.generate(() -> CompletableFuture.supplyAsync(size, threads))
+                    .limit(32)
+                    .toList();
+            sizes.forEach(read -> assertThat(read.join()).isGreaterThan(8_000_000));
+        }
+    }
+
     public static void main(String[] args) {
         try (BareReplica replica = new BareReplica(Path.of(args[0]), DATASET, Sizes.DEFAULT)) {
             Layers version = replica.serve(Layers.Beneath.of(null, 0));
@@ -57,5 +81,6 @@ class SmallHeapTest {
                 assertThatThrownBy(rows::next).hasMessageContaining("this server's heap");
             }
         }
+        scanAnUpdatedPushedRowOnManyThreads(Path.of(args[0], "pushed"));
     }
 }
