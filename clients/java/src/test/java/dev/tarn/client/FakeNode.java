@@ -69,6 +69,9 @@ public final class FakeNode {
 
     long digest = 7;
     int gets;
+    /** For how long the gets have asked it to wait, in all. */
+    int askedWaitMs;
+
     public int confirmedKeys;
     public BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
 
@@ -136,6 +139,7 @@ public final class FakeNode {
             throw new TarnException(ErrorCode.CORRUPT, "An entry is damaged");
         }
         serving &= !damaged;
+        askedWaitMs += request.waitMs();
         int count = request.keys().length;
         boolean ahead = request.version() > Math.max(knownVersion, canaryVersion)
                 || Arrays.stream(request.minPositions()).allMatch(needed -> needed > Math.max(position, reached));

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ordinary situations in which a read could give a wrong answer, or fail needlessly. All times are simulated. */
 class RightAnswersTest {
@@ -170,6 +172,31 @@ class RightAnswersTest {
 
         cluster.loop.schedule(3000, () -> set("east", node -> node.newestHeldVersion = 3));
         assertThat(read(client, ReadOptions.DEFAULT).version()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1000, true", "3000, 1000, false", "100, 100, false"})
+    void aReadWaitsAtHomeForARollbackOnlyIfThatMayComeAndTheTripAbroadWouldStillFit(
+            long lagMs, long timeoutMs, boolean waits) {
+        cluster.activate(2);
+        TarnClient client = cluster.connect();
+        read(client, ReadOptions.DEFAULT);
+        set("", node -> node.knownVersion = 3);
+        cluster.changeDataset(
+                "d",
+                dataset -> dataset.addVersions(Version.newBuilder().setNumber(3).setRollback(true)));
+        // Meanwhile the client measures the way abroad.
+        cluster.loop.runFor(5_000);
+        set("east", node -> {
+            node.knownVersion = 2;
+            node.lagWhenBehindMs = lagMs;
+        });
+
+        assertThat(read(client, ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMs)))
+                        .version())
+                .isEqualTo(3);
+        assertThat(cluster.nodes("east").stream().anyMatch(node -> node.askedWaitMs > 0))
+                .isEqualTo(waits);
     }
 
     @Test

@@ -170,10 +170,10 @@ final class BatchGet {
             earned = true;
             recovery.tenant().retries.earn(proposed.size());
         }
-        List<Part> parts = read.send(proposed, route, recovery, nowNanos);
+        List<Part> parts = read.send(proposed, route, replicas, recovery, nowNanos);
         // Again for keys that went to a server that is down, since those don't wait.
         while (read.hasUnsent()) {
-            parts.addAll(read.send(read.propose(route, replicas), route, recovery, nowNanos));
+            parts.addAll(read.send(read.propose(route, replicas), route, replicas, recovery, nowNanos));
         }
         return parts;
     }
