@@ -72,6 +72,9 @@ public final class Line<G extends Line.Get> {
     private double pacedNanos;
     private long untimedWork;
 
+    private long endsFromNanos;
+    private long endedWork;
+
     // Of the present window, but for the last one's load.
     private long windowNanos;
     private long windowEndNanos;
@@ -89,6 +92,7 @@ public final class Line<G extends Line.Get> {
         windowNanos = nowNanos;
         windowEndNanos = nowNanos;
         countedNanos = nowNanos;
+        endsFromNanos = nowNanos;
     }
 
     public void add(G get, long nowNanos) {
@@ -177,13 +181,33 @@ public final class Line<G extends Line.Get> {
      *
      * @param times for how many such turns this one stands
      */
-    public void noteCalmTurn(long work, double nanos, int times) {
+    public void noteCalmTurn(long work, double nanos, double times) {
         double weight = Math.min(times, TARGET_NANOS / Math.max(1, nanos));
         double before = nanosPerWork;
         notePace(weight * (double) work, weight * Math.max(1, nanos));
         if (nanosPerWork < before) {
             // Gets that cost half as much need one halving less. So the cutoff of slow code ends with that code.
             arrears = Math.max(0, arrears - DoubleMath.log2(before / nanosPerWork));
+        }
+    }
+
+    /**
+     * The same for a get that ran beside others, with its share of their time. A stall holds up all of them at once, so a slow one
+     * weighs no more than it would have at the known pace.
+     */
+    public void noteCalmShare(long work, double nanos) {
+        double expectedNanos = (double) work * nanosPerWork;
+        noteCalmTurn(work, nanos, expectedNanos > 0 && nanos > expectedNanos ? expectedNanos / nanos : 1);
+    }
+
+    /** Notes that a get has ended. The pace can't be slower than that at which gets really end, whatever stalls made it seem. */
+    public void noteEnd(long work, long nowNanos) {
+        endedWork += work;
+        double nanos = (double) (nowNanos - endsFromNanos);
+        if (nanos >= LASTING_NANOS / 2) {
+            nanosPerWork = Math.min(nanosPerWork, nanos / (double) endedWork);
+            endsFromNanos = nowNanos;
+            endedWork = 0;
         }
     }
 

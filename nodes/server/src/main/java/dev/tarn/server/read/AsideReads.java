@@ -143,8 +143,10 @@ final class AsideReads {
 
         private void onEnd(DiskRead read, long startNanos) {
             locked(starts -> {
+                long nowNanos = clock.getAsLong();
+                line.noteEnd(read.work, nowNanos);
                 if (line.size() == 0) {
-                    line.noteCalmTurn(read.work, (double) (clock.getAsLong() - startNanos) / tier.readsPerDataset, 1);
+                    line.noteCalmShare(read.work, (double) (nowNanos - startNanos) / tier.readsPerDataset);
                 }
                 end(read.claim, starts);
             });

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AsideReadsTest {
     private long nowNanos;
@@ -121,6 +123,46 @@ class AsideReadsTest {
                 throw new AssertionError("The read was refused");
             }
         };
+    }
+
+    /** A read from the cache takes 50 µs. One of the disk takes 200 µs, but that stalls for 90 ms in every 150. */
+    @ParameterizedTest
+    @CsvSource({"3000, 0", "3000, 75", "4000, 80", "6000, 85", "6000, 90"})
+    void aDiskThatStuttersButKeepsUpRefusesNothing(int readsPerSecond, int cachedPercent) {
+        record Ending(long atNanos, Runnable done) {}
+        Random random = new Random(1);
+        Queue<Ending> atDisk = new ArrayDeque<>();
+        Queue<Runnable> cached = new ArrayDeque<>();
+        List<Integer> cutoffs = new ArrayList<>();
+        for (nowNanos = 0; nowNanos < 12_000_000_000L; nowNanos += 50_000) {
+            if (random.nextInt(20_000) < readsPerSecond) {
+                int priority = Priority.draw(random.nextInt());
+                reads.runAtDisk(new AsideReads.DiskRead(new Claim(1, 64 << 10), 1, priority, 200, Runnable::run) {
+                    @Override
+                    void start(long waitedNanos, int cutoff, Runnable done) {
+                        if (random.nextInt(100) < cachedPercent) {
+                            cached.add(done);
+                        } else {
+                            atDisk.add(new Ending(nowNanos + 200_000, done));
+                        }
+                        cutoffs.add(cutoff);
+                    }
+
+                    @Override
+                    void refuse(int cutoff) {
+                        throw new AssertionError("A read was refused");
+                    }
+                });
+            }
+            boolean stalled = nowNanos > 4_000_000_000L && nowNanos % 150_000_000 < 90_000_000;
+            if (!cached.isEmpty()) {
+                cached.remove().run();
+            } else if (!stalled && !atDisk.isEmpty() && atDisk.element().atNanos <= nowNanos) {
+                atDisk.remove().done.run();
+            }
+        }
+        assertThat(cutoffs).hasSizeGreaterThan(11 * readsPerSecond);
+        assertThat(Collections.max(cutoffs)).isZero();
     }
 
     /** The disk takes 10,000 reads a second, and gets 30,000 from clients that keep nothing back. */
