@@ -10,6 +10,6 @@
 
 **Tests.** `GuardedSelectorTest` has the handshake's time and both kinds of crowd. `StrangersIT` still passes.
 
-**Script.** After 4,800 connections to each of two nodes none had ended, and none of 76 writes had failed. The variant with certificates at 128 MB and the control passed too. Each was one run.
+**Script.** On 0.6.0 both nodes ran out of memory. With the fix, after 4,800 connections to each of two nodes none had ended, and none of 76 writes had failed. The variant with certificates at 128 MB and the control passed too. Each was one run.
 
 **Cost.** A secure node with a heap of 2 GB takes about 7,700 connections. More callers than that take turns, and pay for handshakes.

@@ -10,6 +10,6 @@
 
 **Tests.** `CrowdsIT.writersThatVanishInTheMiddleOfTheirRequestsKeepNobodyOut` fills both ports of three real nodes, and fails on 0.6.0. `GuardedSelectorTest` has slow and trickling requests.
 
-**Script.** None of 40 writes failed, and the slowest took 0.3 s. Its control passed. Each was one run.
+**Script.** On 0.6.0 all 40 writes failed. With the fix none of 40 writes failed, and the slowest took 0.3 s. Its control passed. Each was one run.
 
 **Cost.** While the room is full, a request that moves at under 8 KiB a second is closed.

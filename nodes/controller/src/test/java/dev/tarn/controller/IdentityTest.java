@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -60,6 +61,24 @@ class IdentityTest {
         // The controllers' state has never heard of the dataset.
         assertThat(cluster.join(cluster.admin.topics())).contains(STREAM);
         assertThat(cluster.controllers.get("central-c0").topics().stray()).isOne();
+    }
+
+    @Test
+    @KnownBug(value = "H2053", failsWith = "once the log is whole again")
+    void controllersGoOnOnceTheLogHasItsEndAgain() {
+        FakeCluster cluster = new FakeCluster();
+        long backup = cluster.state().getNextOffset();
+        cluster.loop.runFor(10_000);
+        cluster.log.truncate(Topic.CONTROL, 0, backup);
+        cluster.loop.runFor(60_000);
+        assertThat(cluster.controllers.values())
+                .allMatch(controller -> controller.logLost().isPresent());
+
+        cluster.log.undoTruncation(Topic.CONTROL, 0, Long.MAX_VALUE);
+        cluster.loop.runFor(120_000);
+        assertThat(cluster.controllers.values())
+                .as("once the log is whole again")
+                .allMatch(controller -> controller.logLost().isEmpty());
     }
 
     @Test
