@@ -16,4 +16,5 @@ entry](../change-feed.md#room-for-pages-and-the-size-of-an-answer) has the optio
 **Cost.** A row of over about 1.5 MB may be read twice, and such rows are fetched one page at a time. A server of 0.6.0 ignores the room, so
 during an upgrade a page can pass it. Nothing was timed.
 
-**On real processes** the script showed the bug before the fix. After it, the script and its control passed.
+**On real processes** the script showed the bug before the fix. After it, the script passed twice and its control once. Two more runs, beside other
+clusters on three crowded cores, gave no verdict: not all 600 callers had a first answer within 8 s. Whether the waits for room added to that is not known.

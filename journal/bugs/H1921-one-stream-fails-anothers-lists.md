@@ -10,8 +10,8 @@ loud one was deleted.
 **Fix.** `PrefixHeap` drops the largest directory of the dataset that has the most. Every 5 s a replica asks whether all that its dataset has dropped would fit again, and
 if so reads its stream anew. Asking for one directory alone was ruled out, since a dataset that is too large would then make and drop its directories in turn for ever.
 
-**Test.** `PrefixDirectoriesTest.theLargestDatasetGivesWayAndFitsAgainOnceTheOtherHasGone` has both rules, and fails if the directory that grew last is dropped. Only the
-real processes below show that the replica asks.
+**Test.** `PrefixDirectoriesTest.theLargestDatasetGivesWayAndFitsAgainOnceTheOtherHasGone` has both rules. It was not seen to fail, since it doesn't compile against the
+old classes. Only the real processes below show that the replica asks.
 
 **Cost.** A dataset's lists can now be refused because another has grown, if it is the largest. A directory that is made again reads its partition's stream.
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import httpx
 import pytest
-from test_connections import SILENCE, Server, ok
+from test_connections import CLOSE, SILENCE, Server, ok
 
 import tarn
 
@@ -128,6 +128,25 @@ def test_a_read_stays_with_a_slow_gateway_that_answers_probes(healthy: Server, k
         reader(kind, [slow.url, healthy.url])("get", 1, timeout=3)
     assert slow.heads[1].startswith("GET /icon.svg")
     assert not healthy.heads
+
+
+@pytest.mark.parametrize("kind", ["blocking", "async"])
+@pytest.mark.parametrize("timeout", [None, 60])
+def test_a_read_goes_back_to_a_paused_gateway_if_the_next_fails(
+    healthy: Server, kind: str, timeout: float | None
+) -> None:
+    """H2065. The first gateway goes on once the second has refused."""
+
+    class Paused(Server):
+        def _serve(self, connection: socket.socket) -> None:
+            healthy.closed.wait()
+            super()._serve(connection)
+
+    paused = Paused()
+    paused.script = [[ok(2)]] * 10
+    healthy.script = [[CLOSE]]
+    with paused.listener:
+        assert reader(kind, [paused.url, healthy.url])("get", 1, timeout=timeout).value == {"n": 2}
 
 
 def test_waiting_consumers_leave_connections_for_reads(healthy: Server) -> None:

@@ -15,7 +15,7 @@ from ._credentials import Credentials
 from ._datasets import AsyncDataset, Dataset, Exchange, Read, change_group, gets, list_datasets
 from ._flight import Flight
 from ._gateways import Gateways
-from ._http import Address, AsyncConnections, Connections, Message, NoAnswerError, Response, probe
+from ._http import Address, AsyncConnections, Connections, Message, NoAnswerError, Response, SilenceError, probe
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
 from ._owners import Owned, this_loop, this_process
 from ._types import Arrays, Batch, ReadOptions, Record
@@ -225,7 +225,7 @@ class _InLoop:
             if (await asyncio.wait([read], timeout=patience_s))[0]:
                 return
             if address.answered < began:
-                raise NoAnswerError(TimeoutError("It is silent to a probe too"), maybe_sent=True)
+                raise NoAnswerError(SilenceError(), maybe_sent=True)
 
     async def _probe(self, address: Address, timeout_s: float) -> None:
         """One serves all the reads that wait. Only an answer counts, so it has no failure to report."""

@@ -44,6 +44,8 @@ class Attempt:
     has_stand_in: bool
     started: float = field(default_factory=lambda: time.monotonic())
     answered: bool = False
+    # Whether a read gave up on a silent gateway only to ask another.
+    left_early: bool = False
 
     def message(self) -> Message:
         return self.request.message(self.has_stand_in)
@@ -80,6 +82,8 @@ class Attempt:
         if failure and not self.answered and not isinstance(failure, NoAnswerError | ValueError | TypeError):
             self._count_silence()
         if isinstance(failure, NoAnswerError):
+            cut_short = failure.failed_a_probe or (failure.timed_out and bool(self.request.left_s()))
+            self.left_early = self.has_stand_in and cut_short
             code = "OUTCOME_UNKNOWN" if failure.maybe_sent and self.request.writes else "UNAVAILABLE"
             failure = _Failed(code, f"No answer from {self.gateway.address.url}: {failure}", failure.maybe_sent)
         if not isinstance(failure, _Failed):
@@ -123,12 +127,19 @@ class Gateways:
         now = time.monotonic()
         failures: list[TarnError] = []
         line = sorted(self._all, key=lambda gateway: gateway.rests_until > now)
+        left: list[_Gateway] = []
         for place, gateway in enumerate(line, 1):
             if failures and request.left_s() == 0:
                 break
             gateway.rest(gateway.rest_s)
             has_stand_in = any(later.rests_until <= now for later in line[place:])
-            yield from _attempts_at(Attempt(gateway, request, failures, has_stand_in))
+            attempt = Attempt(gateway, request, failures, has_stand_in)
+            yield from _attempts_at(attempt)
+            if attempt.left_early:
+                left.append(gateway)
+        # No other did better, so the nearest of those gets the rest of the time, as if it had never been left.
+        if left and request.left_s() != 0:
+            yield Attempt(left[0], request, failures, has_stand_in=False)
         raise failures[0]
 
 

@@ -130,10 +130,16 @@ class Response(NamedTuple):
     content: bytes
 
 
+class SilenceError(TimeoutError):
+    """A gateway has answered neither a read nor a probe, though the read has time left."""
+
+
 class NoAnswerError(Exception):
     def __init__(self, cause: BaseException, *, maybe_sent: bool) -> None:
         super().__init__(repr(cause))
         self.maybe_sent = maybe_sent
+        self.timed_out = isinstance(cause, TimeoutError | asyncio.TimeoutError | httpx.TimeoutException)
+        self.failed_a_probe = isinstance(cause, SilenceError)
 
 
 class _Answer:
@@ -209,10 +215,12 @@ class _Socket:
             with suppress(TimeoutError):
                 return self.receive(answer)
             if end - time.monotonic() > patience_s and not is_alive():
-                break
-        # The answer may have come meanwhile.
-        self._socket.settimeout(0.001)
-        return self.receive(answer)
+                # The answer may have come meanwhile.
+                self._socket.settimeout(0.001)
+                with suppress(TimeoutError):
+                    return self.receive(answer)
+                raise SilenceError
+        raise TimeoutError("timed out")
 
     def resume(self, answer: _Answer, timeout_s: float) -> Response:
         """After an interruption. The connection is of no more use."""
