@@ -74,6 +74,7 @@ Release 0.6.0 read such a backup before its cut, and so replaced the writes of t
 | Take an early cut without holding the feeds | Their messages would count on top of the backup, and then be sent again. That was the first fix, which failed |
 | **Hold the feeds, take the cut, and begin the push at that cut once the notes are read** | Chosen |
 
+The command announces the cut only once the ids are in the stream, so that a writer which waits for that line can retry safely ([H2063](bugs/S2060-W2064-second-cases-of-the-feeds-fixes.md)).
 The command renews its hold every 10 s, by the same command that began it, and no checkpoint begins meanwhile. The first partition's marks say whether the dataset must close.
 Until the backup's ids are in the stream, replicas take a retry of one of its writes for new. `LateNotes` looks for such a write, and the restore is then undone, which loses nothing. It keeps 8 bytes for each id of the backup.
 A newer backup's notes still come before the cut, since they take only a moment and no retry can then stop the restore.

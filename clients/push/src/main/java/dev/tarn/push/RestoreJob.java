@@ -156,7 +156,7 @@ public final class RestoreJob {
         for (Part part : parts) {
             part.feeds.ifPresent(unused -> begin.addRewoundIds(part.dataset.getId()));
             part.feeds
-                    .filter(feeds -> feeds.mayResend(admin.state()))
+                    .filter(feeds -> feeds.mayResend(admin.state(), part.dataset))
                     .ifPresent(unused -> begin.addFedIds(part.dataset.getId()));
         }
         return begin;

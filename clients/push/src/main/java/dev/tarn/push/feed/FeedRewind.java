@@ -94,14 +94,14 @@ public final class FeedRewind {
     }
 
     /** Whether a feed may have sent messages since the backup, which it would then send again. */
-    public boolean mayResend(ClusterState state) {
+    public boolean mayResend(ClusterState state, Dataset target) {
         return feeds.stream().anyMatch(ResendRules::hasSent)
-                || !sentThere(state).isEmpty();
+                || !sentThere(state, target).isEmpty();
     }
 
     /** The names of the feeds of the backup's dataset, of which some may have begun after the backup. */
-    private List<String> sentThere(ClusterState state) {
-        return SentFeeds.of(state, writes.getDatasetId()).orElse(List.of()).stream()
+    private List<String> sentThere(ClusterState state, Dataset target) {
+        return SentFeeds.since(state, writes.getDatasetId(), target.getSpec().getName()).orElse(List.of()).stream()
                 .map(SentFeed::getName)
                 .toList();
     }
@@ -183,7 +183,7 @@ public final class FeedRewind {
         Map<String, Feed> saved = new LinkedHashMap<>();
         held.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
-        sentThere(state).forEach(name -> saved.putIfAbsent(name, Feed.getDefaultInstance()));
+        sentThere(state, held).forEach(name -> saved.putIfAbsent(name, Feed.getDefaultInstance()));
         saved.remove("");
 
         Dataset.Builder next = held.toBuilder();

@@ -94,8 +94,15 @@ public record FileRun(String digits, long checksum) {
     /** For a run above all that a restore has left. */
     private void requireNextMissing(Dataset dataset, Feed feed, Positions positions, Confirmed confirmed) {
         RunOrder order = order(dataset, feed);
-        if (!feed.getUnfinished()) {
-            order.require(reached(dataset, order, positions), confirmed);
+        List<List<Long>> marks = reached(dataset, order, positions);
+        OptionalLong last = lastRun(feed);
+        if (feed.getUnfinished()
+                && last.isPresent()
+                && new RunOrder(feed, order.history(), last.getAsLong()).isNext(marks)) {
+            // The user has given up the rest of that run, but no other.
+            order.require(List.of(FileRuns.end(last.getAsLong())), "after-", confirmed);
+        } else {
+            order.require(marks, "", confirmed);
         }
         if (order.history().hadOtherInput(number(), checksum) && !confirmed.has(Check.CHANGED_INPUT, number())) {
             throw refusal(
@@ -106,7 +113,7 @@ public record FileRun(String digits, long checksum) {
         }
     }
 
-    /** How far the rows have come in a feed whose last input was finished. A loss since then may have taken some of it. */
+    /** How far the rows have come. A loss may have taken some of the last input, though that was finished. */
     private List<List<Long>> reached(Dataset dataset, RunOrder order, Positions positions) {
         Feed feed = order.feed();
         boolean isWhole = feed.getRun().getGeneration() == FeedRules.generation(dataset);
@@ -179,7 +186,7 @@ public record FileRun(String digits, long checksum) {
                 throw isLower(feed, highest.getNumber());
             }
             if (mayHaveGap) {
-                order.require(marks, confirmed);
+                order.require(marks, "", confirmed);
             }
         }
         if (order.history().hadOtherInput(number(), checksum)) {

@@ -27,12 +27,16 @@ record RunOrder(Feed feed, RunHistory history, long run) {
         return lowest.get(0) >= run || (isWhole(lowest) && history.areNeighbours(lowest.get(0), run));
     }
 
-    /** Throws unless the run is the next, or the user has confirmed it. */
-    void require(List<List<Long>> marks, Confirmed confirmed) {
+    /**
+     * Throws unless the run is the next, or the user has confirmed it.
+     *
+     * @param prefix tells the confirmation from another one about the same run
+     */
+    void require(List<List<Long>> marks, String prefix, Confirmed confirmed) {
         List<Long> lowest = Collections.min(marks, MarkTable.ORDER);
         boolean hasNone = lowest.isEmpty() || lowest.equals(UNKNOWN);
         Object reached = hasNone ? "start" : lowest.get(0);
-        if (isNext(marks) || confirmed.has(Check.UNFINISHED_INPUT, reached)) {
+        if (isNext(marks) || confirmed.has(Check.UNFINISHED_INPUT, prefix + reached)) {
             return;
         }
         String from = hasNone ? "its first run" : (isWhole(lowest) ? "the run after " : "run ") + reached;
@@ -46,7 +50,7 @@ record RunOrder(Feed feed, RunHistory history, long run) {
                                 ? "The first is run " + next.getAsLong() + ". To go on without it"
                                 : "Nothing says which is the first. If it is run " + run
                                         + ", or to go on without the others")
-                        + ", add " + Check.UNFINISHED_INPUT.flag(reached));
+                        + ", add " + Check.UNFINISHED_INPUT.flag(prefix + reached));
     }
 
     private OptionalLong firstMissing(List<Long> lowest) {

@@ -133,6 +133,25 @@ class FileRunTest {
         assertThat(begin("20", 3)).isTrue();
     }
 
+    /** S2060. */
+    @Test
+    void givingUpAnUnfinishedRunGivesUpNoOther() {
+        begin("1", 1);
+        Feed saved = feed;
+        confirmed = Confirmed.parse("unfinished-input@1");
+        write("2", 2);
+        write("3", 3);
+        restore(saved, Resends.Awaited.newBuilder().setRun(3).setRecord(feed.getRun()));
+        marks = List.of(List.of(1L, 5L, 2L));
+
+        assertThatThrownBy(() -> begin("3", 3))
+                .hasMessageContainingAll("The first is run 2", "unfinished-input@after-1");
+        assertThat(begin("2", 2)).isTrue();
+        feed = saved;
+        confirmed = Confirmed.parse("unfinished-input@1,unfinished-input@after-1");
+        assertThat(begin("3", 3)).isTrue();
+    }
+
     @Test
     void aFeedThatBeganAfterTheBackupBeginsWithItsFirstRun() {
         Feed saved = feed;

@@ -221,7 +221,12 @@ public final class ResendRules {
                     .filter(sent -> sent.getName().equals(feed.getName()))
                     .findAny();
             if (there.isPresent()) {
-                resends.addFeeds(awaitedFrom(there.get(), index, feed));
+                Resends.Awaited.Builder awaited = awaitedFrom(there.get(), index, feed);
+                own.filter(here -> here.hasRecord()
+                                && here.getRecord().getNumber()
+                                        >= awaited.getRecord().getNumber())
+                        .ifPresent(here -> awaited.setRecord(here.getRecord()));
+                resends.addFeeds(awaited);
             } else if (hasSent(feed)
                     && (own.isEmpty() || feed.getBackupDataset() != held.getId() || isAhead(feed, own.get()))) {
                 resends.addFeedsBuilder().setFeed(index).setUntilTold(FileRuns.isOfFiles(feed));

@@ -153,7 +153,7 @@ public final class RestoreRules {
         push.addAllKeptLosses(begin.getRestoredOriginsList());
         long source = begin.getExported().getWrites().getDatasetId();
         Optional<List<SentFeed>> sentThere =
-                source == dataset.getId() ? Optional.of(List.of()) : SentFeeds.of(state, source);
+                source == dataset.getId() ? Optional.of(List.of()) : SentFeeds.since(state, source, name);
         push.setFeedsUnknown(restore.getRewinds() && sentThere.isEmpty());
         Optional<Resends> resends = ResendRules.atLoad(dataset, feeds, sentThere.orElse(List.of()));
         resends.ifPresent(dataset.getRestoreBuilder().clearResends()::setResends);
@@ -236,6 +236,9 @@ public final class RestoreRules {
 
     private static void serve(Dataset.Builder dataset, Push push) {
         RunningRestore.Builder restore = dataset.getRestoreBuilder().setStage(Stage.SERVED);
+        if (push.getFeedsUnknown()) {
+            dataset.setFeedsUnknownSince(push.getId());
+        }
         if (restore.getRewinds()) {
             dataset.clearFeeds().addAllFeeds(restore.getFeedsList()).setRestoreSteps(dataset.getRestoreSteps() + 1);
             dataset.clearResends();

@@ -9,7 +9,9 @@ import dev.tarn.proto.LeftFeeds;
 import dev.tarn.proto.Resends;
 import dev.tarn.proto.SentFeed;
 import dev.tarn.protocol.control.FileRuns;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -22,8 +24,34 @@ public final class SentFeeds {
 
     private SentFeeds() {}
 
-    /** Empty if the cluster can't tell, as for a dataset of another cluster. */
-    public static Optional<List<SentFeed>> of(ClusterStateOrBuilder state, long datasetId) {
+    /**
+     * Those of a backup's dataset, and of the datasets with the target's name that were made anew and deleted since. Empty if the cluster
+     * can't tell, as for a dataset of another cluster.
+     */
+    public static Optional<List<SentFeed>> since(ClusterStateOrBuilder state, long source, String target) {
+        List<Long> retired = state.getRetiredIdsList();
+        int deletedAs = retired.indexOf(source);
+        List<LeftFeeds> successors = state.getLeftFeedsList().stream()
+                .filter(left -> deletedAs >= 0
+                        && left.getDatasetName().equals(target)
+                        && retired.indexOf(left.getDatasetId()) > deletedAs)
+                .toList();
+        return of(state, source)
+                .filter(unused -> successors.stream().allMatch(left -> left.getFeedsCount() > 0))
+                .map(own -> {
+                    Map<String, SentFeed> latest = new LinkedHashMap<>();
+                    own.forEach(feed -> latest.put(feed.getName(), feed));
+                    successors.forEach(left -> left.getFeedsList()
+                            .forEach(feed -> latest.merge(feed.getName(), feed, SentFeeds::further)));
+                    return List.copyOf(latest.values());
+                });
+    }
+
+    private static SentFeed further(SentFeed earlier, SentFeed later) {
+        return earlier.getRecord().getNumber() > later.getRecord().getNumber() ? earlier : later;
+    }
+
+    private static Optional<List<SentFeed>> of(ClusterStateOrBuilder state, long datasetId) {
         Optional<Dataset> present = state.getDatasetsMap().values().stream()
                 .filter(dataset -> dataset.getId() == datasetId)
                 .findAny();
@@ -59,7 +87,10 @@ public final class SentFeeds {
         if (feeds.isEmpty()) {
             return;
         }
-        state.addLeftFeedsBuilder().setDatasetId(deleted.getId()).addAllFeeds(feeds);
+        state.addLeftFeedsBuilder()
+                .setDatasetId(deleted.getId())
+                .setDatasetName(deleted.getSpec().getName())
+                .addAllFeeds(feeds);
         long bytes = 0;
         for (int index = state.getLeftFeedsCount() - 1; index >= 0; index--) {
             bytes += state.getLeftFeeds(index).getSerializedSize();

@@ -29,7 +29,7 @@ class MoveFromKafkaIT {
         // The feed was stopped before the backup, and doesn't run here.
         cluster.tarn("feeds", "moved-members", "--caught-up", "events@1n3nlbloeired");
         cluster.tarn(feed(dir, "first"));
-        cluster.tarn(feed(dir, "second"));
+        assertThat(cluster.run(feed(dir, "second")).stderr()).contains("earlier-dataset");
         try (TarnClient client = TarnClient.connect(cluster.file(), "east")) {
             List<RecordWrite> writes = List.of(
                     RecordWrite.add("p1", Map.of("n", 10)).withId("first"),
@@ -52,6 +52,12 @@ class MoveFromKafkaIT {
         assertThat(refusal).contains("lacks the feed later", "Nothing was saved");
         cluster.tarn(ObjectArrays.concat(
                 feed(dir, "later"), refusal.replaceAll("(?s).*(--confirm=earlier-dataset@\\w+).*", "$1")));
+
+        Path night = Files.writeString(
+                dir.resolve("night.jsonl"),
+                String.join("\n", Exports.rows(cluster, "moved-members")).replace('\'', '"'));
+        cluster.tarn("push", "moved-members", night.toString(), "--as-of", cluster.cut("moved-members"));
+        assertThat(cluster.run(feed(dir, "after-a-push")).stderr()).contains("earlier-dataset");
     }
 
     private static String[] feed(Path dir, String name) throws IOException {

@@ -193,6 +193,27 @@ class NumberedRunsIT extends FedDataset {
         assertThat(tarn(feeds).at("/feeds/0/backlog").asInt(-1)).isZero();
     }
 
+    /** S2061 and W2064. */
+    @Test
+    void aDatasetThatIsMadeAnewTwiceAwaitsTheFeedsInBetweenAndShowsTheirBacklog() throws Exception {
+        create("runs-twice", "");
+        createTopic(1);
+        Path backup = dir.resolve("all.backup");
+        tarn("export NAME " + backup);
+        tarn("dataset delete NAME --confirm");
+        tarn("restore " + backup);
+        String group = " --consumer-config " + file("consumer", "group.id=runs-twice\n");
+        IntStream.range(0, 3).forEach(i -> send(0, i, "{'id':" + i + ",'n':1}"));
+        tarn(ingest("--add n --from-beginning" + group));
+        tarn("dataset delete NAME --confirm");
+
+        tarn("restore " + backup);
+
+        var feeds = tarn(ingest("").replaceAll("ingest NAME --once (--brokers \\S+).*", "feeds NAME $1") + group);
+        assertThat(feeds.at("/feeds/0/awaited").asBoolean()).isTrue();
+        assertThat(feeds.at("/feeds/0/backlog").asInt()).isEqualTo(3);
+    }
+
     private String power(int run) {
         return adding(run, "1,N\n2,N\n3,N\n4,N\n".replace("N", String.valueOf(1 << run)));
     }

@@ -59,14 +59,17 @@ public final class BackupFeeds {
     }
 
     /** Whether a feed may have to send again, as far as the first partition says. In a backup of 0.5.0 or earlier its marks come first. */
-    static boolean mayResend(ClusterState state, BackupFile backup, Exported export) {
+    static boolean mayResend(ClusterState state, BackupFile backup, Exported export, Dataset target) {
         List<Feed> feeds = new ArrayList<>();
         backup.readWhile(first -> {
             feeds.addAll(first.getMarks().getFeedsList());
             return false;
         });
         return feeds.stream().anyMatch(ResendRules::hasSent)
-                || !SentFeeds.of(state, export.getWrites().getDatasetId())
+                || !SentFeeds.since(
+                                state,
+                                export.getWrites().getDatasetId(),
+                                target.getSpec().getName())
                         .orElse(List.of())
                         .isEmpty();
     }

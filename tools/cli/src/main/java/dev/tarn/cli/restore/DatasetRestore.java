@@ -99,8 +99,8 @@ final class DatasetRestore {
             } else {
                 await(restore.hold(confirmed, separateKeys));
                 jobs = begin(restore, parts);
-                jobs.forEach(job -> notes.accept(announcement(job.dataset())));
             }
+            jobs.forEach(job -> notes.accept(announcement(job.dataset())));
             long keys = 0;
             for (int i = 0; i < all.size(); i++) {
                 keys += all.get(i).upload(jobs.get(i), notes);
@@ -140,14 +140,14 @@ final class DatasetRestore {
             boolean separateKeys,
             Consumer<String> notes) {
         List<Long> fed = all.stream()
-                .filter(one -> BackupFeeds.mayResend(client.admin().state(), one.backup, one.export))
+                .filter(one -> BackupFeeds.mayResend(client.admin().state(), one.backup, one.export, one.dataset))
                 .map(one -> one.dataset.getId())
                 .toList();
         Map<Long, Cut> cuts = await(restore.cutFirst(confirmed, separateKeys, !all.getFirst().leaveFeeds, fed));
         List<Dataset> atCut = all.stream()
                 .map(one -> FeedEpoch.current(client.admin(), one.dataset))
                 .toList();
-        atCut.forEach(held -> notes.accept(announcement(held)));
+        notes.accept("The backup is of an earlier release, and must first be read for its marks and write ids.");
         List<RestoreJob.Part> parts;
         try (ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor()) {
             // A restore that has ended is noticed below.

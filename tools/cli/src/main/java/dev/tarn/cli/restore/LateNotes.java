@@ -72,6 +72,6 @@ final class LateNotes {
         return new TarnException(
                 ErrorCode.CONFLICT,
                 name + " saved a write while the backup was being read, and " + harm
-                        + ". Nothing is restored, and no write is lost. Run the restore again, and pause the writers if this recurs");
+                        + ". Nothing is restored, and the rows are unchanged. Run the restore again, which also discards the writes of this attempt's time. Pause the writers if this recurs");
     }
 }

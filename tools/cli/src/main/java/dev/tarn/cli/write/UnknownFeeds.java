@@ -7,6 +7,7 @@ import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
@@ -32,16 +33,18 @@ final class UnknownFeeds {
     static void requireNew(TarnClient client, Dataset dataset, String feed, Confirmed confirmed) {
         int index = FeedRules.indexOf(dataset, feed);
         Version served = States.currentVersion(dataset);
-        Optional<Push> restored =
-                States.pushBeneath(dataset, served.getPushId()).filter(Push::getFeedsUnknown);
-        if (restored.isEmpty()
+        Optional<Push> restored = States.pushBeneath(dataset, served.getPushId())
+                .filter(push -> push.getId() == dataset.getFeedsUnknownSince());
+        if (dataset.getFeedsUnknownSince() == 0
                 || (index >= 0
                         && (FileRuns.isOfFiles(dataset.getFeeds(index)) || ResendRules.awaits(dataset, index)))) {
             return;
         }
-        String incident = Check.tag(restored.get().getId(), feed);
+        String incident = Check.tag(dataset.getFeedsUnknownSince(), feed);
         if (!confirmed.has(Check.EARLIER_DATASET, incident)
-                && (served.getPatchesCount() > 0 || mayHaveOtherWrites(client, dataset, restored.get()))) {
+                && (restored.isEmpty()
+                        || served.getPatchesCount() > 0
+                        || mayHaveOtherWrites(client, dataset, restored.get()))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     dataset.getSpec().getName() + " was restored from a backup that lacks the feed " + feed
@@ -49,6 +52,13 @@ final class UnknownFeeds {
                             + " rows are older than those writes and would replace them. If it is new, or no other"
                             + " writer has its keys, add " + Check.EARLIER_DATASET.flag(incident));
         }
+    }
+
+    /** Whether it is a write, and no message that a feed sent again while the dataset waited. */
+    private static boolean isNewer(Dataset dataset, int partition, StreamRecord record, long position) {
+        boolean isResent = dataset.hasResends()
+                || (partition < dataset.getResentBelowCount() && position < dataset.getResentBelow(partition));
+        return ResendRules.isPlainWrite(record) || (!record.hasHeartbeat() && !record.hasErased() && !isResent);
     }
 
     private static boolean mayHaveOtherWrites(TarnClient client, Dataset dataset, Push restored) {
@@ -66,8 +76,8 @@ final class UnknownFeeds {
                     return;
                 }
                 StreamScan.read(
-                        client, dataset, partition, from, ends.get(partition).offset(), (record, _) -> {
-                            found.compareAndSet(false, ResendRules.isPlainWrite(record));
+                        client, dataset, partition, from, ends.get(partition).offset(), (record, logged) -> {
+                            found.compareAndSet(false, isNewer(dataset, partition, record, logged.offset()));
                             return !found.get();
                         });
             });

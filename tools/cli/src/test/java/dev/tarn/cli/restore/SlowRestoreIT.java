@@ -56,6 +56,7 @@ class SlowRestoreIT {
 
     private String name = "";
     private boolean separateKeys;
+    private Step whileReading = () -> {};
 
     @AfterEach
     void close() {
@@ -304,10 +305,7 @@ class SlowRestoreIT {
         create("slow-layout-anew");
 
         separateKeys = true;
-        assertThatThrownBy(() -> restore(false, () -> add("a", "first"))).hasMessageContaining("would count twice");
-        assertThat(rows()).containsExactly("a=1");
-        restore(true, () -> {});
-        add("a", "first");
+        restore(false, () -> add("a", "first"));
         feed(1);
 
         assertThat(rows()).containsExactly("a=1", "fed=1");
@@ -326,12 +324,13 @@ class SlowRestoreIT {
         }
 
         separateKeys = true;
-        restore(!anew, () -> {
+        whileReading = () -> {
             assertThat(await(client.admin().describe(name)).getRestore().getStage())
                     .as("the stage before the notes are read")
                     .isEqualTo(RunningRestore.Stage.HOLDING);
             add("b", "later");
-        });
+        };
+        restore(!anew, () -> {});
 
         feed(2);
         add("a", "first");
@@ -343,9 +342,21 @@ class SlowRestoreIT {
         backUp("slow-cut-patched", false);
         rewriteBackup(_ -> true);
 
-        restore(true, () -> patch("b"));
+        whileReading = () -> patch("b");
+        restore(true, () -> {});
 
         assertThat(rows()).containsExactly("a=1", "b=2");
+    }
+
+    @Test
+    void aRetryDoesNotCountTwiceWhileSuchABackupIsRead() throws IOException {
+        backUp("slow-cut-retried", false);
+        rewriteBackup(_ -> true);
+
+        whileReading = () -> add("a", "first");
+        assertThatThrownBy(() -> restore(true, () -> {})).hasMessageContaining("would count twice");
+
+        assertThat(rows()).containsExactly("a=1");
     }
 
     /** With its notes first and in one block, as release 0.5.0 may have had them. The metadata stays. */
@@ -402,6 +413,9 @@ class SlowRestoreIT {
             beforeCut.run();
             DatasetRestore.run(client, List.of(restore), confirmed, separateKeys, note -> {
                 notes.add(note);
+                if (note.contains("must first be read")) {
+                    assertDoesNotThrow(whileReading::run);
+                }
                 if (note.contains("writes and patches from now on are kept")) {
                     assertDoesNotThrow(afterCut::run);
                 }

@@ -52,7 +52,11 @@ public record FeedLag(long messages, OptionalLong caughtUpMs) {
         }
         FeedEpoch epoch = new FeedEpoch(index, dataset.getFeeds(index), FeedRules.generation(dataset));
         try {
-            return of(topic.standing(), epoch, Suppliers.memoize(() -> FeedMarks.ask(admin, dataset, epoch)));
+            return of(
+                    topic.standing(),
+                    dataset.getId(),
+                    epoch,
+                    Suppliers.memoize(() -> FeedMarks.ask(admin, dataset, epoch)));
         } catch (TarnException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -69,7 +73,7 @@ public record FeedLag(long messages, OptionalLong caughtUpMs) {
             Map<TopicPartition, OffsetAndMetadata> group,
             long askedMs) {}
 
-    private static Optional<FeedLag> of(Standing now, FeedEpoch epoch, Supplier<FeedMarks> marks) {
+    private static Optional<FeedLag> of(Standing now, long datasetId, FeedEpoch epoch, Supplier<FeedMarks> marks) {
         long messages = 0;
         long caughtUpMs = now.askedMs;
         for (int partition = 0; partition < now.ends.size(); partition++) {
@@ -78,12 +82,14 @@ public record FeedLag(long messages, OptionalLong caughtUpMs) {
             OffsetAndMetadata saved = now.group.getOrDefault(source, new OffsetAndMetadata(beginning));
             Note note = Note.parse(source, saved.metadata());
             long offset = saved.offset();
-            if (isOutdated(note.round(), epoch)) {
+            // Another dataset's epochs may have the same numbers.
+            boolean isForeign = note.origin() != null && note.origin().ends().datasetId() != datasetId;
+            Note.Round round = isForeign ? null : note.round();
+            if ((isForeign && epoch.feed().getRestored()) || isOutdated(round, epoch)) {
                 if (epoch.feed().getPaused()) {
                     return Optional.empty();
                 }
-                offset = Rounds.reached(
-                        marks.get().require(partition, ""), start(note.round(), epoch, partition, beginning));
+                offset = Rounds.reached(marks.get().require(partition, ""), start(round, epoch, partition, beginning));
                 note = Note.NONE;
             }
             if (offset < now.ends.get(partition)) {
