@@ -11,3 +11,5 @@
 | W2064 | The backlog was 0 in a dataset that was made anew | The two datasets' epochs had the same number | An offset that names another dataset is outdated | As for S2061 |
 
 **Cost.** A dataset that was restored from another cluster asks once about each new feed of files, for good.
+
+**Runs.** With the fixes, the scripts of S2060, S2061, H2063 and W2064 passed.
