@@ -10,6 +10,6 @@
 
 **Tests.** `CrowdsIT` has a flood of writers, sequences that follow each other, and sessions, and all three fail on 0.6.0. `ProducersTest` has the times and the shares.
 
-**Script.** It saved 2,636 batches with no failure, and the live heap stayed at 45 to 47 MB of 128. Its control passed. Each was one run.
+**Script.** On 0.6.0 two log nodes ran out of memory after 1,513 batches. With the fix it saved 2,636 batches with no failure, and the live heap stayed at 45 to 47 MB of 128. Its control passed. Each was one run.
 
 **Cost.** Past the share, a new writer gets `OVERLOADED` and a new task waits. A closed sequence's threads and connections last 10 s longer.
