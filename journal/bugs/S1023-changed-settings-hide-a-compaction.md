@@ -13,3 +13,6 @@
 **Cost.** Feeds have a new field, and each start describes the topic's configs.
 
 **Test.** `CompactionTest.settingsThatWereChangedAfterACompactionDoNotHideIt`, which failed before the fix.
+
+**Looked at again for 0.7.0.** A topic that was compacted only while no feed ran still hides its holes, and `CompactionTest.aHoleStopsAFeedThatNeverSawItsTopicCompacted` is expected to fail. It wasn't run on
+a real broker. Checking every old hole would cure it, and would read a backlog of transactions twice. That wasn't built. Nothing can show a retention that was lowered and put back.

@@ -15,3 +15,7 @@
 **Cost.** A rewind on a compacted topic may stop at a harmless hole, if the message before it is older than `delete.retention.ms`.
 
 **Test.** `CompactionTest`, of which the cases for a rewound feed and a new group failed with the fix taken out.
+
+**Looked at again for 0.7.0.** A push's late as-of time now stops at `hidden-writes`. A message that is dated ahead remains, and
+`CompactionTest.aRewoundFeedStopsThoughTheMessageBeforeAnOldHoleWasDatedAhead` is expected to fail. It wasn't run on a real broker. Subtracting the topic's `message.timestamp.after.max.ms` would cure it,
+and would stop every rewind at a hole where that is unlimited, as before Kafka 4. That wasn't built.

@@ -26,3 +26,11 @@ A job that writes none gives its count, or the standing `--confirm=no-marker`.
 
 The rest is a limit. A required count would be taken with `wc -l` from the cut file. `AsOfIT.onlyTheJobsCountShowsThatTextOrAMarkedFolderLacksItsEnd` replaces both expected failures, and
 `numberedPartsNeedAMarkerOrACountInAFirstPushAndInAPatch` tests the default.
+
+## A dataset demands the count
+
+Once a push has given its count, later pushes and patches stop at `no-count` without one. `CountedJobs` hands that on through manifests, and a backup carries it. A job that has never given one is still
+unprotected. The test is `AsOfIT.onceAJobHasGivenItsCountLaterPushesNeedOne`.
+
+A folder's `_temporary` was also excused by any `_SUCCESS`, though a job that appends leaves the last one's in place. It now stops the push unless it is empty. The test is
+`UnfinishedFolderTest.namedPartitionsAreCheckedAsTheirJobsFolderIs`.
