@@ -12,4 +12,4 @@
 
 **Cost.** A dataset that was restored from another cluster asks once about each new feed of files, for good.
 
-**Runs.** With the fixes, the scripts of S2060, S2061, H2063 and W2064 passed.
+**Runs.** With the fixes, the five scripts passed.
