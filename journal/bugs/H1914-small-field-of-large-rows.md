@@ -14,3 +14,4 @@ counts the pushed row beneath updates. So does the limit of a thirty-second, pas
 
 **Script.** `servers/small_field_of_large_rows_ends_servers.py` ended 3 of 3 servers before. After the fix it passed twice, the second time with 960 of 960 answers.
 With `ROW_BYTES=2000000` it had 1,344 of 1,344.
+The control passed.

@@ -13,3 +13,4 @@ kept. See [the design](../memory-of-reads.md).
 
 **Script.** `servers/wide_gets_from_disk_end_a_server.py` ended the server before. After the fix it passed twice. In the second run the server took 852 MiB, against 802 when calm,
 answered 4,015 reads and refused 2. With `KEYS=500 CALLERS=256` it took 835 MiB and answered all 80,975.
+The control passed, after a first try beside two other clusters had run out of its 130 s.

@@ -25,3 +25,4 @@ rejected too, since hits in the cache would then hide an overload. Neither was r
 
 - Before the fix, on a crowded machine, it refused 15 reads, and 64 timed out. That is below its threshold of 20 refusals.
 - After the fix, and as crowded, it refused none, and 11 timed out.
+- On a quieter machine, release 0.6.0 failed 2,529 reads, of which 2,492 were refused. The fix, run next, failed none, and its slowest read took 110 ms. The control was not rerun.

@@ -13,3 +13,4 @@ under 40 ms to spare. Ranks are unchanged, so such a read still makes three quic
 
 **Script.** `outages/reads_wait_for_a_rollback_that_cant_come.py` failed 546 of 1,687 reads before. The first run after the fix failed 426 of 1,644, at a load average of 240.
 Those failures lasted until the end, when reads go straight abroad, so I put them down to the load. The second run failed none of 1,739.
+The third failed 4 of 1,739, in one moment, which is within the script's 40. The control failed none.
