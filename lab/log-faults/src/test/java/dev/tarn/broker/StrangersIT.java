@@ -9,6 +9,7 @@ import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.StampingProducers;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.config.NodeConfig;
@@ -85,6 +86,20 @@ class StrangersIT {
             }
         }
         assertThat(log.append(topic, 0, write).get()).isZero();
+    }
+
+    /** Release 0.5.0 stamps its batches, so only its id tells it from release 0.6.0. */
+    @Test
+    void aStampedWriteOfRelease050IsRefused() throws Exception {
+        Topic topic = create(5);
+        byte[] write = StreamRecord.newBuilder().setDelete(true).build().toByteArray();
+        String address = cluster.config.nodes().get(1).address();
+        try (Producer<byte[], byte[]> old = StampingProducers.create(address, "tarn-5-1")) {
+            assertThatThrownBy(old.send(record(topic, write))::get).hasMessageContaining("release 0.5.0 or earlier");
+        }
+        try (Producer<byte[], byte[]> last = StampingProducers.create(address, "tarn-6-1")) {
+            assertThat(last.send(record(topic, write)).get().offset()).isZero();
+        }
     }
 
     @Test

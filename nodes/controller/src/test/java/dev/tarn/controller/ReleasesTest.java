@@ -4,6 +4,7 @@ import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.AbortPush;
@@ -15,11 +16,15 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.PinCut;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.rules.Checkpoints;
 import dev.tarn.protocol.rules.Patches;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -256,6 +261,47 @@ class ReleasesTest {
         assertThatThrownBy(() -> checkpoint(105)).hasMessageContaining("tarn cut");
         pushAsOf(106, second);
         checkpoint(107);
+    }
+
+    @KnownBug(value = "H1942", failsWith = "would outdate a cut that a job took")
+    void aCutThatAPatchHasUsedHoldsNoCheckpointBack() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        patchAsOf(102, write());
+        checkpoint(103);
+        assertThat(Checkpoints.mergeable(cluster.dataset(), current())).containsExactly(102L);
+
+        patchAsOf(104, pin(1_000_000));
+        checkpoint(105);
+        assertThat(Checkpoints.mergeable(cluster.dataset(), current())).containsExactly(102L, 104L);
+    }
+
+    @KnownBug(value = "H1944", failsWith = "what TarnPushMissed watches")
+    void aPatchIsNoSignThatTheFullPushHasRun() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        assertThat(lastPushedVersion()).isOne();
+        patchAsOf(102, write());
+        assertThat(lastPushedVersion()).as("what TarnPushMissed watches").isOne();
+    }
+
+    private double lastPushedVersion() {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        RegionReport.Builder report = RegionReport.newBuilder();
+        report.addDatasetsBuilder().setDataset(FakeCluster.DATASET);
+        new DatasetMeters(meters).show(report.build(), cluster.state());
+        return meters.get("tarn.dataset.last.pushed.version").gauge().value();
+    }
+
+    private void patchAsOf(long id, long cut) {
+        BeginPush.Builder begin = BeginPush.newBuilder()
+                .setPushId(id)
+                .setPatch(true)
+                .setTaken(true)
+                .addCut(cut);
+        run(command().setBeginPush(begin.setTimeMs(cluster.wallMs())));
+        load(id, false);
+        until(() -> current().getPatchesList().contains(id));
     }
 
     @Test

@@ -1,14 +1,26 @@
 package dev.tarn.e2e.push;
 
+import static dev.tarn.client.TarnClient.await;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tarn.client.TarnClient;
 import dev.tarn.e2e.support.Exports;
+import dev.tarn.known.KnownBug;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +92,36 @@ class ChecksIT {
         assertThat(cluster.run("push", name, broken, "--id=bad").stderr()).contains("rolled back after run bad");
         cluster.tarn("push", name, broken, "--confirm=null-share@3");
         cluster.tarn("push", name, broken);
+    }
+
+    @KnownBug(value = "H1943", failsWith = "a rerun with the confirmation that was printed")
+    void aPrintedConfirmationWorksThoughAPatchWasServedDuringTheRefusedPush() throws IOException {
+        String name = create("patched-meanwhile");
+        String rows = IntStream.range(0, 500).mapToObj(id -> id + ",1,7\n").collect(joining("", "id,n,score\n", ""));
+        cluster.tarn("push", name, file("sound.csv", rows));
+        String night = cluster.cut(name);
+        String refusal;
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            PushJob job = await(PushJob.begin(client, name, AsOf.parse(night), 0));
+            cluster.tarn(
+                    "push", name, file("hour.csv", "id,n,score\n0,2,8\n"), "--patch", "--as-of", cluster.cut(name));
+            DatasetCodec codec = DatasetCodec.of(job.dataset());
+            TaskWriter task = job.newTask(1 << 20);
+            for (long id = 0; id < 500; id++) {
+                task.put(codec.keys().fromJava(id), codec.values().fromJava(Map.of("n", 1L)));
+            }
+            refusal = catchThrowable(() -> await(job.commit(List.of(await(task.finish())))))
+                    .getMessage();
+        }
+        Matcher printed = Pattern.compile("--confirm=null-share@\\d+").matcher(refusal);
+        assertThat(printed.find()).as(refusal).isTrue();
+
+        String broken = file("broken.csv", rows.replace(",7\n", ",\n"));
+        CommandResult rerun = cluster.run("push", name, broken, "--as-of", night, printed.group());
+        assertThat(rerun.stderr())
+                .as("a rerun with the confirmation that was printed")
+                .doesNotContain("far more nulls");
+        assertThat(rerun.exitCode()).as("%s", rerun).isZero();
     }
 
     private static void assertRefused(CommandResult result, String words) {
