@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_an_intermediate_authority_is_trusted_without_its_root`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

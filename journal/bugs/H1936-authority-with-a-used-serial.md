@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `KeysTest.twoAuthoritiesWithOneSerialNumberAreBothTrusted`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `SecurityIT.aWritersHeldExportStillAnswersToItsDatasetsErasures`.
+
+**Rerun.** Its script no longer shows it, and the control passes, in one run each. I did not see the test fail.

@@ -6,11 +6,12 @@
 
 **Cause.** The check of later erasures hung on two commands, `activate` and `activate --canary`. A push that was never held met neither.
 
-**Fix.** The controller runs that check at the moment at which it would serve any push or begin its trial, for all members of a group. If it fails, the push is aborted with the ways on. That ends the cases `lines` and `canary`.
+**Fix.** The controller runs that check at the moment at which it would serve any push or begin its trial, for all members of a group. If it fails, the push is aborted with the ways on. That ends the case `lines`, by its script.
 
 **Cost.** A push of exported JSON Lines, or of a Spark job that has read an export, is aborted if that dataset erases any key during the load. The controller can't tell whether the push has that key. With `--hold` the operator can take the ledger over and keep the load.
 
 **Not a bug.** In the case `trial` the source erases while the canary is served already. That is as for any served copy, and `tarn erase` asks about it unless it is given `--only`.
+The script's case `canary` also still shows. It pauses the canary's region, and I infer that the trial then begins before the erasure, since that region no longer counts as healthy. With the command paused instead, the canary is refused.
 
 **Open: the case `held`.** JSON Lines from before a dataset's first erasure name no dataset, so nothing is checked after the push has read them.
 

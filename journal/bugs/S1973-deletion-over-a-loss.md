@@ -13,3 +13,5 @@
 **What remains.** `--save-ledger` and a load of the dataset's export still go by living replicas' reports, and so does a deletion if the control log has lost the ledger too. None of these was tried.
 
 **Test.** `LostErasuresTest.aDatasetIsNotDeletedOverALossWhileAllItsReplicasAreDown`. The full log has only the script.
+
+**Rerun.** Its script no longer shows it, and the control passes, in one run each. I did not see the test fail.

@@ -11,3 +11,5 @@
 **Cost.** A gateway keeps the keys of its last second of writes, and at most 100,000.
 
 **Test.** `CallerOrderTest.itsCallersLaterWritesStayBehindIt`.
+
+**Rerun.** Both forms of its script pass, in four trials each.

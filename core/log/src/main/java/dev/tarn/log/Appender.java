@@ -319,6 +319,9 @@ final class Appender implements AutoCloseable {
         if (halted) {
             return new TarnException(ErrorCode.UNAVAILABLE, "The write was not sent, since an earlier one failed");
         }
+        if (clock != null && clock.awaitsReading()) {
+            return new TimeoutException("The log's time isn't known");
+        }
         try {
             if (producer == null) {
                 producer = producers.apply(new ProducerHooks(identities, attempts));

@@ -16,6 +16,12 @@ final class WriterClock {
     /** Servers ask the log only now and then, so after a step they are wrong for some seconds. */
     private static final long HEARSAY_AFTER_MS = 6_000;
 
+    /** A figure that is older has fallen so far behind that it takes much of a write's patience. */
+    private static final long STALE_AFTER_MS = 10_000;
+
+    /** Outlasts a poll for the control state, which brings a reading. */
+    private static final long AWAITED_MS = 1_500;
+
     /** A guess is the writer's own wall clock, and so runs at its pace. */
     private record Reading(long logMs, long heardMs, boolean isGuess) {
         long at(long monotonicMs) {
@@ -27,6 +33,8 @@ final class WriterClock {
     private final LongSupplier monotonicMs;
     private volatile @Nullable Reading reading;
     private long hearsayFromMs = Long.MIN_VALUE;
+    private long staleHeardMs = Long.MIN_VALUE;
+    private long awaitedUntilMs;
 
     WriterClock(LongSupplier monotonicMs) {
         this.monotonicMs = monotonicMs;
@@ -36,6 +44,22 @@ final class WriterClock {
     OptionalLong nowMs() {
         Reading known = reading;
         return known == null ? OptionalLong.empty() : OptionalLong.of(known.at(monotonicMs.getAsLong()));
+    }
+
+    /** Whether a write should wait for a better figure, as after a pause of this process. That is so only once for each stale one. */
+    boolean awaitsReading() {
+        Reading known = reading;
+        long nowMs = monotonicMs.getAsLong();
+        if (known == null || known.isGuess || nowMs - known.heardMs < STALE_AFTER_MS) {
+            return false;
+        }
+        synchronized (this) {
+            if (staleHeardMs != known.heardMs) {
+                staleHeardMs = known.heardMs;
+                awaitedUntilMs = nowMs + AWAITED_MS;
+            }
+            return nowMs < awaitedUntilMs;
+        }
     }
 
     /** From someone else: the log's clock showed this time at most so long ago. The first call gives only a guess. */

@@ -35,6 +35,25 @@ class WriterClockTest {
         }
     }
 
+    /** H2052. */
+    @Test
+    void afterAPauseWritesWaitAMomentForAReading() {
+        clock.told(500_000, 0);
+        clock.told(500_000, 500);
+        assertThat(clock.awaitsReading()).isFalse();
+
+        nowMs += 70_000;
+        clock.told(500_400, 70_000);
+        assertThat(clock.awaitsReading()).isTrue();
+        clock.told(570_000, 500);
+        assertThat(clock.awaitsReading()).isFalse();
+
+        nowMs += 70_000;
+        assertThat(clock.awaitsReading()).isTrue();
+        nowMs += 1_500;
+        assertThat(clock.awaitsReading()).as("when none comes").isFalse();
+    }
+
     @Test
     void aServerThatHasMissedAStepDoesNotTakeItBack() {
         clock.told(500_000, 0);

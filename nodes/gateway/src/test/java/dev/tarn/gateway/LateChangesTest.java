@@ -11,6 +11,7 @@ import dev.tarn.gateway.connection.Spill;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import java.io.ByteArrayInputStream;
+import dev.tarn.known.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -193,6 +194,21 @@ class LateChangesTest {
                 .isEqualTo("$3 old");
         assertThat(afterAProxyHeld(gateway.httpPort, old)).isEqualTo("$3 old");
         assertThat(afterAProxyHeld(gateway.httpPort, due)).isEqualTo("$3 new");
+    }
+
+    /** With the headers of a Python client that allows for a slow link. */
+    @Test
+    @KnownBug(value = "S2051", failsWith = "the key's last value")
+    void aSlowLinksWriteDoesNotLandOnOneThatWasBegunAfterItWasSent() throws IOException {
+        long nowMs = System.currentTimeMillis();
+        String old = post(
+                "blobs/write",
+                "{'writes':[{'key':'k','value':'b2xk'}]}",
+                "Connection: close",
+                "Tarn-Deadline: " + (nowMs + 32_000),
+                "Tarn-Arrive-By: " + (nowMs + 20_000));
+
+        assertThat(afterAProxyHeld(gateway.httpPort, old)).as("the key's last value").isEqualTo("$3 new");
     }
 
     /** What the key reads as, if its caller gave the request up and then saved a newer value. */
