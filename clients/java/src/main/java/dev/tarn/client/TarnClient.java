@@ -156,7 +156,7 @@ public final class TarnClient implements AutoCloseable {
         Log log = NoLog.orKafka(cluster, region);
         TarnClient client =
                 new TarnClient(cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom());
-        HeapShortages shortages = new HeapShortages(() -> {
+        HeapShortages shortages = new HeapShortages(task -> new Thread(task, "tarn-mender"), () -> {
             transport.mend();
             lanes.mend();
             client.control.follower.pollAnew();

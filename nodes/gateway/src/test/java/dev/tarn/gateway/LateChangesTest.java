@@ -8,10 +8,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tarn.gateway.connection.CallerSocket;
 import dev.tarn.gateway.connection.Spill;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import java.io.ByteArrayInputStream;
-import dev.tarn.known.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -208,7 +208,9 @@ class LateChangesTest {
                 "Tarn-Deadline: " + (nowMs + 32_000),
                 "Tarn-Arrive-By: " + (nowMs + 20_000));
 
-        assertThat(afterAProxyHeld(gateway.httpPort, old)).as("the key's last value").isEqualTo("$3 new");
+        assertThat(afterAProxyHeld(gateway.httpPort, old))
+                .as("the key's last value")
+                .isEqualTo("$3 new");
     }
 
     /** What the key reads as, if its caller gave the request up and then saved a newer value. */

@@ -1,6 +1,7 @@
 package dev.tarn.protocol.runtime;
 
 import java.lang.ref.SoftReference;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -20,10 +21,10 @@ public final class HeapShortages implements AutoCloseable {
 
     private volatile boolean closed;
 
-    /** @param mend runs after each shortage, and must do no harm if nothing was lost */
-    public HeapShortages(Runnable mend) {
+    /** Runs {@code mend} after each shortage. It must do no harm if nothing was lost. */
+    public HeapShortages(ThreadFactory threads, Runnable mend) {
         this.mend = mend;
-        thread = new Thread(() -> outlast(this::watch), "tarn-mender");
+        thread = threads.newThread(() -> outlast(this::watch));
         thread.setDaemon(true);
         thread.start();
     }

@@ -17,7 +17,7 @@ public record ChangesDocument(Changes changes, boolean quotesLongs) implements J
         writeTo(json, _ -> true);
     }
 
-    /** @param fits is asked before each row, by its index. A row that doesn't fit is sent as too large */
+    /** Asks {@code fits} before each row, by its index. A row that doesn't fit is sent as too large. */
     public void writeTo(JsonGenerator json, IntPredicate fits) throws IOException {
         json.writeStartObject();
         json.writeBooleanField("reset", changes.reset());
