@@ -58,14 +58,14 @@ public final class Keys {
     }
 
     /** Only a node knows the users. */
+    public Access access() {
+        return access;
+    }
+
     /** As the TLS contexts have them. */
     @VisibleForTesting
     List<X509Certificate> trusted() {
         return List.of(((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers());
-    }
-
-    public Access access() {
-        return access;
     }
 
     /** For the JDK's own TLS. */
