@@ -10,7 +10,7 @@ H1914 and H1915 ended servers, because budgets counted stored bytes while reads 
 | Checked gets, projections, scores, lists and their ranking, reads of kept versions, embedded gets | A copy of each entry, its unpacked value, and its merge | `CheckedAnswers`, through `LaneRoom` |
 | Finding a key's patch | The patch's row | `BatchRead.ownersSource`, through `LaneRoom` |
 | Any of those from the disk, or after a wait for a session | Look-ups for each key, and a buffer | `AsideReads.Claim` |
-| Merges for scans, changes, checkpoints, their checks and a key's origin | The merge, with the pushed row | `LargeMerges.inTurn`, which shares its turns with large gets |
+| Merges for scans, changes, checkpoints, their checks and a key's origin | The merge, with the pushed row | `LargeMerges.inTurn`, which has one turn apart from those of large gets (H2070) |
 
 These still reserve nothing, and are bounded only by their threads or callers: a scan's own copy of a row without updates, `KeptKeys`' pushed rows outside its merge, `KeyReplay`,
 `DeltaDraft.pushedRow` on the write path, and the embedded reader's `ChangeNotifier`.

@@ -21,7 +21,13 @@ It also counts bytes that lie unread in the kernel, since the producer's thread 
 | Always read the whole pipeline first | It spills every large pipeline, and still races with the last bytes |
 | Put a stand-in in its place at the attempt | Living callers with common keys would get unknown outcomes |
 
-**Cost.** One more `getsockopt` for each check of a caller, and one lock that a gateway's writes pass. Large pipelines that share keys wait for each other's drain. None of that was timed.
+**Cost.** One more `getsockopt` for each check of a caller, and one lock that a gateway's writes pass. Large pipelines that share keys wait for each other's drain. On 32 quiet cores, `valkey-benchmark` sent `SET`s of 100 bytes to one region, three times each in turn. The differences lie within the old release's range, but the median for distinct keys is 11% lower.
+
+| `SET`s a second | 0.6.0 | With the fixes, at `cc1d4cae` |
+|---|---|---|
+| 8 pipelines of 1,000, distinct keys | 22,681; 30,626; 32,183 | 26,944; 27,317; 30,011 |
+| The same on 1,000 shared keys | 21,028; 29,343; 33,179 | 32,185; 28,317; 31,003 |
+| 200 connections without pipelines | 5,434; 6,296; 5,833 | 5,957; 5,682; 5,718 |
 
 **What remains.** A link that is so slow that a closed socket's rest outlasts 50 checks of reading. That is [S617](S617-late-request-through-a-proxy.md)'s limit.
 

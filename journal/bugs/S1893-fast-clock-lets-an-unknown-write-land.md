@@ -17,6 +17,8 @@ The writer's first guess, its own wall clock, now gives way to the first useful 
 
 **Cost.** A write now outlasts an outage of the log of about 10 to 11 s, and not 14. In a longer outage of the whole log the writer's figure falls behind by a fifth of it, so writes that were sent before its end are refused sooner.
 
+While the log's time runs at half speed, leaders bring deadlines forward by 8 s and not 10. A tester noted that a writer of 0.6.0, with its 14 s, is then covered less well than before. Its stamps still cover other writes of the key.
+
 **Tests.** `TimedAppendsTest.aWriteIsRefusedOnceItsWriterHasGivenItUp`, whose accepted write moved from 13 s to 10.9 s and whose refused one from 14 s to 11, and `WriterClockTest.aFastClockNeverRunsAheadOfTheLogThoughAnswersAreSlow`.
 
 **Rerun.** Its script no longer shows it, and the control passes, in one run each. It was not run on 0.6.0 here, but the tests failed on that code.

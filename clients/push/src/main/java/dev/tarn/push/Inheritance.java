@@ -230,7 +230,9 @@ public final class Inheritance {
 
     /** By each of those, and each other dataset that the input names: the number of the last erasure that the load knows. */
     synchronized Map<Long, Long> knownThrough() {
-        return Maps.toMap(Sets.union(sources, unproven), source -> readThrough.getOrDefault(source, 0L));
+        // An operator has chosen to go on without a ledger that the load could not read.
+        Set<Long> named = Sets.filter(unproven, source -> !mayLack || readThrough.containsKey(source));
+        return Maps.toMap(Sets.union(sources, named), source -> readThrough.getOrDefault(source, 0L));
     }
 
     /** What the exported datasets have erased so far. */

@@ -114,7 +114,7 @@ class StoredReleasesIT {
                 restoreFedDatasets(datasets, expected);
             }
             if (format >= 5) {
-                restoreTimesMarksAndErasures(datasets);
+                restoreTimesMarksAndErasures(datasets, format);
             }
             if (format == 5) {
                 pushOverAStoredRewind(datasets);
@@ -179,7 +179,7 @@ class StoredReleasesIT {
     }
 
     /** A backup's event times, marks and erasures still count. */
-    private static void restoreTimesMarksAndErasures(Datasets datasets) throws Exception {
+    private static void restoreTimesMarksAndErasures(Datasets datasets, int format) throws Exception {
         StoredCluster cluster = datasets.cluster();
         datasets.write("timed", Datasets.lateEvents());
         datasets.assertRows("timed", "{'n':21}", "{'n':3}");
@@ -191,8 +191,10 @@ class StoredReleasesIT {
         cluster.tarn("restore", "counted", "counted.backup", "--confirm");
         datasets.assertRows("counted", "{'n':1011}", "{'n':11}");
         cluster.tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
-        // No run ends the wait for a feed of release 0.5.0.
-        cluster.tarn("feeds", "counted", "--caught-up", "hours");
+        if (format == 5) {
+            // No run ends the wait for a feed of release 0.5.0.
+            cluster.tarn("feeds", "counted", "--caught-up", "hours");
+        }
         datasets.write("counted", Datasets.THOUSAND);
         datasets.assertRows("counted", "{'n':1111}", "{'n':111}");
 

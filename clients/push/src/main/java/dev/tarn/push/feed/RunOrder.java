@@ -47,7 +47,8 @@ record RunOrder(Feed feed, RunHistory history, long run) {
                         + " on. Write those runs again in their order, since run " + run
                         + " would shut the earlier ones out. "
                         + (next.isPresent()
-                                ? "The first is run " + next.getAsLong() + ". To go on without it"
+                                ? "The first is run " + next.getAsLong()
+                                        + ". To go on without it and all others before run " + run
                                 : "Nothing says which is the first. If it is run " + run
                                         + ", or to go on without the others")
                         + ", add " + Check.UNFINISHED_INPUT.flag(prefix + reached));

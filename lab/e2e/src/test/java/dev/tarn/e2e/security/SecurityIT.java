@@ -261,6 +261,23 @@ class SecurityIT {
         assertThat(cluster.run("activate", "ads.copy").stderr()).contains("has erased 1 more");
     }
 
+    /** H2080. */
+    @Test
+    void aWriterWhoCannotReadALedgerMayConfirmThatItsPushGoesWithout(@TempDir Path dir) throws IOException {
+        String lines = dir.resolve("hidden.jsonl").toString();
+        Path rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"account\":1,\"n\":2}\n{\"account\":2,\"n\":2}\n");
+        cluster.tarn("dataset", "create", "hidden", "--key=account", "--partitions=1");
+        cluster.tarn("dataset", "create", "ads.blind", "--key=account", "--partitions=1");
+        cluster.tarn("push", "hidden", rows.toString());
+        cluster.tarn("erase", "hidden", "1", "--only");
+        cluster.tarn("export", "hidden", lines);
+
+        assertThat(cluster.tarn("--user=writer", "push", "ads.blind", lines, "--confirm=missing-erasures")
+                        .get("version")
+                        .asLong())
+                .isOne();
+    }
+
     /** H1937 and H1939. */
     @Test
     void aDatasetsOwnAdminRestoresItUnderAQuotaAndAfterItsDeletion(@TempDir Path dir) throws IOException {

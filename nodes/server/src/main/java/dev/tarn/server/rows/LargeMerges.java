@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /**
  * Merging or unpacking a row holds several copies of it on the heap. Each thread has a share of the heap for small rows. Work on a
- * larger row takes one of the process's turns, whether it is for a get, a scan or a check.
+ * larger row takes a turn. Scans and checks have one of their own, since a full core starves their threads while they hold it.
  */
 public final class LargeMerges {
     public static final int COPIES = 8;
@@ -23,7 +23,8 @@ public final class LargeMerges {
     public static final long SMALL_ROW_BYTES = Math.min(2 << 20, THREAD_BYTES / COPIES);
     public static final long MOST_BYTES = HEAP_BYTES / COPIES;
 
-    private static final Semaphore TURNS = new Semaphore(turns(HEAP_BYTES), true);
+    private static final Semaphore GETS_TURNS = new Semaphore(turns(HEAP_BYTES), true);
+    private static final Semaphore OTHERS_TURN = new Semaphore(1, true);
 
     private LargeMerges() {}
 
@@ -38,17 +39,24 @@ public final class LargeMerges {
 
     /** Blocks if the row is large, so calls must not nest. Throws TOO_LARGE if it has updates and more than so many bytes. */
     public static <T> T inTurn(long mostBytes, Function<RowRoom, T> merge) {
-        try (Turn turn = new Turn(mostBytes)) {
+        try (Turn turn = new Turn(OTHERS_TURN, mostBytes)) {
             return merge.apply(turn);
         }
     }
 
     /** Waits for a turn at the first large row, and keeps that until it is closed. */
     public static final class Turn implements RowRoom, AutoCloseable {
+        private final Semaphore turns;
         private final long mostBytes;
         private boolean taken;
 
+        /** For a get. */
         public Turn(long mostBytes) {
+            this(GETS_TURNS, mostBytes);
+        }
+
+        private Turn(Semaphore turns, long mostBytes) {
+            this.turns = turns;
             this.mostBytes = mostBytes;
         }
 
@@ -65,7 +73,7 @@ public final class LargeMerges {
 
         private void takeFor(long bytes) {
             if (bytes > SMALL_ROW_BYTES && !taken) {
-                TURNS.acquireUninterruptibly();
+                turns.acquireUninterruptibly();
                 taken = true;
             }
         }
@@ -74,7 +82,7 @@ public final class LargeMerges {
         public void close() {
             if (taken) {
                 taken = false;
-                TURNS.release();
+                turns.release();
             }
         }
     }

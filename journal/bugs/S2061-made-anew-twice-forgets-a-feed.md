@@ -1,0 +1,3 @@
+# S2061: a dataset that was made anew twice forgot a feed
+
+A tester, a model, found it. Its cause, fix and test are told with [S2060](S2060-W2064-second-cases-of-the-feeds-fixes.md).
