@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StreamReply;
@@ -77,6 +78,19 @@ class TransferTest {
         request.sawBytes(request.madeMs + 5_000, request.madeMs + 1_000);
         request.sawBytes(request.madeMs + 7_000, request.madeMs + 4_000);
         assertThat(request.deadlineMs).isEqualTo(request.madeMs + 5_000 + SILENCE_MS);
+    }
+
+    /** Its caller chooses another donor only when it fails. */
+    @Test
+    @KnownBug(value = "H2071", failsWith = "a trickle is given up")
+    void aTransferThatTricklesForAnHourEnds() {
+        Request<Reply> request = Request.of(Call.getDefaultInstance(), SILENCE_MS);
+        request.isTransfer = true;
+        long hourLaterMs = request.madeMs + Duration.ofHours(1).toMillis();
+        for (long nowMs = request.madeMs; nowMs < Math.min(hourLaterMs, request.deadlineMs); nowMs += 1_000) {
+            request.sawBytes(nowMs, request.madeMs);
+        }
+        assertThat(request.deadlineMs).as("a trickle is given up").isLessThan(hourLaterMs);
     }
 
     @Test

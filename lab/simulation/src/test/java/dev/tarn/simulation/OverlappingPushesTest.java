@@ -106,6 +106,22 @@ class OverlappingPushesTest {
         });
     }
 
+    /** W2090. Between equal cuts the time decides, and then the order of the starts. */
+    @Test
+    void aCutKeepsItsTimeWhenTheClockStepsBackBetweenTwoOfItsPushes() {
+        Quiet.play(quiet -> {
+            quiet.put(KEY, 1);
+            AsOf cut = quiet.cut();
+            quiet.runFor(1_000);
+            quiet.begin(cut);
+            long asOfMs = quiet.dataset().getPushesList().getLast().getAsOfMs();
+            quiet.world.log.setClockSkewMs(-20_000);
+            quiet.begin(cut);
+
+            assertThat(quiet.dataset().getPushesList().getLast().getAsOfMs()).isEqualTo(asOfMs);
+        });
+    }
+
     private static DatasetSpec.Builder ordered() {
         return DatasetSpec.newBuilder().setOrderBy("whole");
     }

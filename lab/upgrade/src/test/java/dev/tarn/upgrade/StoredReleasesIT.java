@@ -227,6 +227,9 @@ class StoredReleasesIT {
                     .untilAsserted(() -> assertThat(
                                     cluster.tarn("status").get("format").asInt())
                             .isEqualTo(ControlFold.FORMAT));
+            if (format >= 6) {
+                catchUpAfterTheStoredLoss(cluster);
+            }
             if (format >= 2) {
                 // The id of "merged" is too old in the fixture that took longest to fill.
                 Repeat repeat = format >= 5
@@ -237,6 +240,14 @@ class StoredReleasesIT {
                 repeatAnId(cluster, repeat, "newer", 2);
             }
         }
+    }
+
+    /** The dataset was stored while it waited for its feeds. It has both runs, so they must add nothing. */
+    private static void catchUpAfterTheStoredLoss(StoredCluster cluster) throws Exception {
+        Datasets datasets = new Datasets(cluster);
+        cluster.upWithCertificates("counted");
+        cluster.tarn("write", "counted", datasets.fourKeys(10), "--add=n", "--feed=first", "--run=1");
+        cluster.tarn("write", "counted", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=1");
     }
 
     private static void renewCertificates(StoredCluster cluster) {

@@ -11,6 +11,7 @@ import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockError;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.AsOfRefusals;
@@ -251,7 +252,11 @@ final class Cuts {
                     .mapToObj(i -> Math.min(begin.getCut(i), ends.get(i)))
                     .toList();
         }
-        return with(begin, cut, Math.max(current.getAsOfMs(), Math.min(begin.getTimeMs(), nowMs)));
+        // The clock may have stepped back since another push got its time, which must not put this one before it.
+        long reachedMs = survey.dataset.getPushesList().stream()
+                .mapToLong(Push::getAsOfMs)
+                .reduce(nowMs, Math::max);
+        return with(begin, cut, Math.max(current.getAsOfMs(), Math.min(begin.getTimeMs(), reachedMs)));
     }
 
     private static boolean exceeds(List<Long> offsets, List<Long> limits) {
