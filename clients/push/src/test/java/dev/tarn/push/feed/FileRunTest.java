@@ -106,7 +106,8 @@ class FileRunTest {
         marks = List.of(FileRuns.end(10));
 
         assertThatThrownBy(() -> begin("40", 4)).hasMessageContainingAll("after run 10", "--caught-up hourly");
-        assertThatThrownBy(() -> begin("30", 3)).hasMessageContaining("The first is run 20");
+        assertThatThrownBy(() -> begin("30", 3))
+                .hasMessageContainingAll("The first is run 20", "all others before run 30");
         assertThatThrownBy(() -> begin("11", 3)).hasMessageContaining("The first is run 20");
         assertThatThrownBy(() -> begin("20", 3)).hasMessageContaining("--confirm=changed-input@20");
         write("20", 2);

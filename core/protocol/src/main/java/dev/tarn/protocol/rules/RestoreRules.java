@@ -155,6 +155,9 @@ public final class RestoreRules {
         Optional<List<SentFeed>> sentThere =
                 source == dataset.getId() ? Optional.of(List.of()) : SentFeeds.since(state, source, name);
         push.setFeedsUnknown(restore.getRewinds() && sentThere.isEmpty());
+        if (restore.getRewinds() && dataset.getFeedsUnknownSince() == 0) {
+            dataset.setFeedsUnknownSince(begin.getExported().getFeedsUnknownSince());
+        }
         Optional<Resends> resends = ResendRules.atLoad(dataset, feeds, sentThere.orElse(List.of()));
         resends.ifPresent(dataset.getRestoreBuilder().clearResends()::setResends);
         dataset.getRestoreBuilder()
@@ -236,7 +239,7 @@ public final class RestoreRules {
 
     private static void serve(Dataset.Builder dataset, Push push) {
         RunningRestore.Builder restore = dataset.getRestoreBuilder().setStage(Stage.SERVED);
-        if (push.getFeedsUnknown()) {
+        if (push.getFeedsUnknown() && dataset.getFeedsUnknownSince() == 0) {
             dataset.setFeedsUnknownSince(push.getId());
         }
         if (restore.getRewinds()) {

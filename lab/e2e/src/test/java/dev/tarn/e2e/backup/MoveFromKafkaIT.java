@@ -58,6 +58,13 @@ class MoveFromKafkaIT {
                 String.join("\n", Exports.rows(cluster, "moved-members")).replace('\'', '"'));
         cluster.tarn("push", "moved-members", night.toString(), "--as-of", cluster.cut("moved-members"));
         assertThat(cluster.run(feed(dir, "after-a-push")).stderr()).contains("earlier-dataset");
+
+        // S2081.
+        String own = dir.resolve("own.backup").toString();
+        cluster.tarn("export", "moved-members", own);
+        cluster.tarn("dataset", "delete", "moved-members", "--confirm");
+        cluster.tarn("restore", own);
+        assertThat(cluster.run(feed(dir, "made-anew")).stderr()).contains("earlier-dataset");
     }
 
     private static String[] feed(Path dir, String name) throws IOException {

@@ -323,6 +323,7 @@ public final class ExportCommand extends Subcommand {
                 .setDatasetId(dataset.getId())
                 .setDatasetName(dataset.getSpec().getName())
                 .setHasErasures(dataset.hasLedger())
+                .setFeedsUnknownSince(dataset.getFeedsUnknownSince())
                 .setLabel(States.push(dataset, pushId).map(Push::getLabel).orElse(""))
                 .addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
     }
