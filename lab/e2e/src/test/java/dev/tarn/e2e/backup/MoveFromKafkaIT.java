@@ -64,6 +64,9 @@ class MoveFromKafkaIT {
         cluster.tarn("export", "moved-members", own);
         cluster.tarn("dataset", "delete", "moved-members", "--confirm");
         cluster.tarn("restore", own);
+        for (String awaited : List.of("events@1n3nlbloeired", "first", "later")) {
+            cluster.tarn("feeds", "moved-members", "--caught-up", awaited);
+        }
         assertThat(cluster.run(feed(dir, "made-anew")).stderr()).contains("earlier-dataset");
     }
 
