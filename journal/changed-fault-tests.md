@@ -564,3 +564,8 @@ The task for the drills allowed "a rate that leaves a third of the cores free, w
 Nothing else in a test, checker or benchmark changed after `c2b41eff`. Both large drills failed, so no easing gave a pass.
 But `2759c3b1` took the late rebuilds out of the known issues, though only the smaller plan has ended them in time, and 34 of 2,101 were late on 3 × 300.
 `performance.md` still gives the old plan's figures beside the name of the file that has the new one.
+
+## The review of 0.7.0's first fixes
+
+A model that wrote none of them read the changes to fault tests since 0.6.0, and found no limit, timing, load or seed eased. It found that `StoredReleasesIT` ended a feed's wait by hand for format 6 too, which it now does only for format 5.
+The stored cluster of format 6 waits for two feeds after its loss, so `format6KeepsItsCertificatesAndIds` runs those again before it writes. That step came after the review.

@@ -8,4 +8,4 @@
 
 **Fix.** A backup carries the field, and a restore takes it over. A later restore no longer replaces it, since its backup's rows may be the newer writes.
 
-**Test.** The end of `MoveFromKafkaIT`.
+**Test.** The end of `MoveFromKafkaIT` failed without the fix.
