@@ -117,8 +117,8 @@ class LostDuringChangeIT {
             assertThat(Overview.gather(idle).join().cluster().nodes(Role.LOG))
                     .extracting(NodeConfig::name)
                     .containsExactlyInAnyOrder("east-log-2", "central-log-2", "west-log-2");
-            Path rows = Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n");
             cluster.tarn.tarn("dataset", "create", "late", "--key", "id", "--partitions", "2");
+            Path rows = Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n");
             cluster.tarn.tarn("push", "late", rows.toString(), "--as-of", TestCluster.ago(Duration.ofSeconds(1)));
             assertThat(cluster.tarn.tarn("get", "late", "1").toString()).contains("\"a\"");
         }
