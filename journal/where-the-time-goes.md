@@ -121,3 +121,11 @@ The pilot's push took 64 s this time, against 38. One of its three leaders lost 
 - **A rebuild is within 1.3 times its limit** until 90% are done. Its tail is one slow machine, and nothing moves that machine's work elsewhere.
 - **A read is at 2.2 times its limit, and the servers take under 1% of that time.** Only real network cards can show more.
 - **The start and the swap wait for the slowest region.** A region's 40 relays should not share a machine, which this layout made them do.
+
+## Questions for 3 × 300, before the work on the log's speed
+
+Written before any machine was borrowed. One machine can't hold 900 servers with the optimising compiler, or 27 log nodes with cores of their own.
+
+1. With the shipped JVM flags on every node, is the log's CPU still what runs out in a push beside the stream, or was that the drill's own doing?
+2. On what does a log node, a server and a writer spend its CPU there?
+3. After the work, with the same plan: what has each phase gained, and does any read or write fail?

@@ -1,4 +1,4 @@
-"""One machine's part: machine.py FOLDER NUMBER OUT whole UNIX-TIME, or its steps: start | prepare | drill UNIX-TIME | look | pack | stop."""
+"""One machine's part: machine.py FOLDER NUMBER OUT whole UNIX-TIME, or its steps: start | prepare | drill UNIX-TIME | look | profile NAME SECONDS | pack | stop."""
 import collections
 import datetime
 import gzip
@@ -58,7 +58,7 @@ def start():
     spawn("sampler", [sys.executable, __file__, *sys.argv[1:4], "sample"])
     for node in me["nodes"]:
         if node["role"] == "server":
-            tarn(node["name"], "server", node["name"], opts="-XX:ActiveProcessorCount=1 -Xmx320m", TARN_CROWDED="1",
+            tarn(node["name"], "server", node["name"], opts="-XX:ActiveProcessorCount=1 -XX:+UseSerialGC -Xmx320m",
                  TARN_NODES_HERE=str(len(me["nodes"])), TARN_SERVER_MEMORY_BYTES=str(900 << 20))
         else:
             tarn(node["name"], node["role"], node["name"])
@@ -187,6 +187,14 @@ def look():
     used = [b - a for a, b in zip(rows[0]["cpu"], rows[1]["cpu"])]
     ready = sum(node.get("tarn_ready", 0) for node in rows[1]["nodes"].values())
     print(f"{ready:.0f}/{len(me['nodes'])} busy {100 - 100 * (used[3] + used[4]) // sum(used)} free {rows[1]['free']}")
+
+
+def profile():
+    """profile NAME SECONDS records where the process NAME, or this machine's first node, spends its CPU."""
+    name = me["nodes"][0]["name"] if sys.argv[5] == "node" else sys.argv[5]
+    subprocess.run([os.environ["JAVA_HOME"] + "/bin/jcmd", str(pids()[name]), "JFR.start", "settings=none", "+jdk.CPUTimeSample#enabled=true",
+                    "+jdk.CPUTimeSample#stackTrace=true", "+jdk.CPUTimeSample#throttle=10ms", f"duration={sys.argv[6]}s",
+                    f"filename={out}/{name}-{round(time.time())}.jfr"], check=True)
 
 
 def pack():
