@@ -162,6 +162,11 @@ final class RequestAuthorizer implements CallHandler, GetService {
         }
 
         @Override
+        public @Nullable Object connection() {
+            return exchange.connection();
+        }
+
+        @Override
         public void resume(Runnable task) {
             exchange.resume(task);
         }

@@ -337,6 +337,11 @@ final class ServedConnection extends FrameReader {
         }
 
         @Override
+        public Object connection() {
+            return ServedConnection.this;
+        }
+
+        @Override
         public void resume(Runnable task) {
             try {
                 channel.eventLoop().execute(() -> {

@@ -24,9 +24,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,24 @@ class TlsTest {
             await().untilAsserted(
                             () -> assertThatThrownBy(() -> call(leaked, server)).hasMessageContaining("withdrawn"));
             await().ignoreExceptions().untilAsserted(() -> call(alice, server));
+        }
+    }
+
+    @Test
+    void getsNameTheConnectionWhoseWritesTheyCanShare() throws Exception {
+        BlockingQueue<GetService.Exchange> gets = new LinkedBlockingQueue<>();
+        RpcServer.Services services = new RpcServer.Services(
+                call -> new CompletableFuture<>(), (request, exchange) -> gets.add(exchange), id -> "people");
+        try (RpcServer server = RpcServer.start(cluster.asNode("here"), HOST, 0, services);
+                NettyTransport one = new NettyTransport(cluster.asUser("admin"), 1);
+                NettyTransport other = new NettyTransport(cluster.asUser("admin"), 1)) {
+            List<Object> connections = new ArrayList<>();
+            for (NettyTransport caller : List.of(one, other, one)) {
+                GetRequest get = new GetRequest(1, 1, new byte[][] {{1}}, new long[1], 0, null);
+                var unused = caller.get(HOST + ":" + server.port(), get, 60_000);
+                connections.add(gets.poll(1, TimeUnit.MINUTES).connection());
+            }
+            assertThat(connections.get(0)).isSameAs(connections.get(2)).isNotSameAs(connections.get(1));
         }
     }
 

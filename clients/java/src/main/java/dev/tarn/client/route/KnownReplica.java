@@ -70,8 +70,9 @@ public final class KnownReplica {
         // A cutoff shares out the load by itself. If clients avoided the queue too, they would all swing.
         boolean free = !cutoff.isSet(nowMs);
         float lateMs = free ? peer.lateForMs(nowMs) : 0;
-        int calls =
-                peer.inFlight.burden(nowMs) + (free && waits.putsOff((random & 0xFFFF) / 65536f) ? CALLS_FOR_WAITS : 0);
+        int burden = peer.inFlight.burden(nowMs);
+        // Leaving a server that keeps up would end the sharing of writes just when it is full.
+        int calls = burden + (burden > 0 && free && waits.putsOff((random & 0xFFFF) / 65536f) ? CALLS_FOR_WAITS : 0);
         return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + calls + (random >>> 16) / 65536f);
     }
 

@@ -35,6 +35,11 @@ public interface GetService {
             return null;
         }
 
+        /** The same object for all exchanges whose replies can leave in one write. Null if there are no such writes. */
+        default @Nullable Object connection() {
+            return null;
+        }
+
         /** Runs a task that doesn't block on the thread where a reply costs least. */
         default void resume(Runnable task) {
             task.run();

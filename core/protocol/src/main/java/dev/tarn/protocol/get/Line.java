@@ -1,13 +1,13 @@
 package dev.tarn.protocol.get;
 
 import com.google.common.math.DoubleMath;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gets of one tenant that wait for a thread or for the disk. They are answered in order of arrival, and a {@link Priority}
+ * The gets of one tenant that wait for a thread or for the disk. They are answered in the order of {@link Arrivals}, and a {@link Priority}
  * cutoff decides which are not answered at all. Replies carry the cutoff, and clients keep back what is below it, since a refusal
  * costs a server nearly as much as a small read. Not thread-safe. See journal/queue.md.
  *
@@ -41,10 +41,17 @@ public final class Line<G extends Line.Get> {
         public final int work;
 
         final long timeoutNanos;
+        final @Nullable Object connection;
         int priority;
         long joinedNanos;
 
         public Get(int keys, int priority, int timeoutMs) {
+            this(keys, priority, timeoutMs, null);
+        }
+
+        /** @param connection the same object for gets whose replies can leave in one write */
+        public Get(int keys, int priority, int timeoutMs, @Nullable Object connection) {
+            this.connection = connection;
             work = keys + WORK_PER_GET;
             this.priority = priority;
             timeoutNanos = timeoutMs * 1_000_000L;
@@ -56,7 +63,7 @@ public final class Line<G extends Line.Get> {
         }
     }
 
-    private final Queue<G> gets = new ArrayDeque<>();
+    private final Queue<G> gets = new Arrivals<>();
     private final Consumer<G> refuse;
     private long queuedWork;
     private boolean backlogged;
@@ -134,8 +141,10 @@ public final class Line<G extends Line.Get> {
         if (beganLong && load > 2) {
             double halvings = (double) windowCutoff / Priority.HALVING + DoubleMath.log2(load);
             queuedWork = 0;
-            for (int left = gets.size(); left > 0; left--) {
-                keepOrRefuse(gets.remove(), Priority.cutoff(halvings), backlogNanos, nowNanos);
+            List<G> waiting = List.copyOf(gets);
+            gets.clear();
+            for (G get : waiting) {
+                keepOrRefuse(get, Priority.cutoff(halvings), backlogNanos, nowNanos);
             }
             arrears = Math.max(arrears, FREE_DEBT + halvings - backlogsDebt());
         }

@@ -38,7 +38,7 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
         final long inSocketNanos = group.waitedNanos;
 
         Queued(ByteBuf request, Exchange exchange, int keys, int priority, int timeoutMs) {
-            super(keys, priority, timeoutMs);
+            super(keys, priority, timeoutMs, exchange.connection());
             this.request = request;
             this.exchange = exchange;
             bytes += request.readableBytes();
