@@ -11,8 +11,8 @@ rm -rf "$home" "$files" && mkdir -p "$home" && cp -rL "$root/build/tarn" "$root/
 work=$(mktemp -d)
 sed 's/SharedRun.push(plan.data(), .*/SplitPush.lead(client, plan.data());/' \
   "$root/lab/verify/src/main/java/dev/tarn/verify/drill/Conductor.java" >"$work/Conductor.java"
-javac -nowarn -proc:none -cp "$home/lib/*:$home/lib/lab/*" -d "$work/classes" "$work/Conductor.java" "$here/SplitPush.java"
-jar --update --file "$home"/lib/lab/tarn-verify-*.jar -C "$work/classes" .
+"$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$home/lib/*:$home/lib/lab/*" -d "$work/classes" "$work/Conductor.java" "$here/SplitPush.java"
+"$JAVA_HOME/bin/jar" --update --file "$home"/lib/lab/tarn-verify-*.jar -C "$work/classes" .
 rm -r "$work"
 cp "$here/machine.py" "$(dirname "$files")"
 python3 "$here/layout.py" "$files" "$@"

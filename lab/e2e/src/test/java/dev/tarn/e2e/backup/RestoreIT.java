@@ -77,7 +77,7 @@ class RestoreIT {
                         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
                 TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             RecordDataset rows = client.records(name);
-            kafka.createTopics(List.of(new NewTopic(name, 2, (short) 1))).all().get();
+            Topics.create(kafka, new NewTopic(name, 2, (short) 1));
             events.scheduleWithFixedDelay(
                     () -> {
                         KEYS.forEach(key -> producer.send(new ProducerRecord<>(

@@ -192,9 +192,7 @@ class DebeziumIT {
         String schema = "{'type':'record','name':'R','fields':[{'name':'id','type':'int'}," + fields + "]}";
         Path file = Files.writeString(dir.resolve("schema"), schema.replace('\'', '"'));
         cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1", "--schema=" + file);
-        kafka.createTopics(List.of(new NewTopic(topic(), PARTITIONS, (short) 1)))
-                .all()
-                .get();
+        Topics.create(kafka, new NewTopic(topic(), PARTITIONS, (short) 1));
         db.sql("create table " + table + "(" + columns + ")");
     }
 

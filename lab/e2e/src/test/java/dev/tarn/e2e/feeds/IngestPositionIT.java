@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.e2e.support.Exports;
 import dev.tarn.e2e.support.Signals;
+import dev.tarn.e2e.support.Topics;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.Advice;
 import dev.tarn.testing.CommandResult;
@@ -15,12 +16,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -135,7 +134,7 @@ class IngestPositionIT {
             await().atMost(PATIENCE)
                     .until(() -> committed() != null && committed().offset() == 1);
             Signals.send("STOP", feed);
-            kafka.deleteTopics(List.of(name)).all().get();
+            Topics.delete(kafka, name);
             createTopic();
             send(0, "{'n':1}", "{'n':1}");
             Signals.send("CONT", feed);
@@ -177,7 +176,7 @@ class IngestPositionIT {
         assertStops(cluster.run(ingest("--add", "n", "--once")), name + "-0 from offset 1 on have expired");
 
         move(new OffsetAndMetadata(2));
-        kafka.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all().get();
+        Topics.grow(kafka, name, 2);
         send(1, "{'n':1}", "{'n':1}");
         expire(1, 1);
         assertStops(cluster.run(ingest("--add", "n", "--once")), name + "-1 from offset 0 on have expired");
@@ -212,7 +211,7 @@ class IngestPositionIT {
         send(0, "{'n':1}");
         cluster.tarn(ingest("--merge", "--once"));
         send(0, "{'n':2}");
-        kafka.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all().get();
+        Topics.grow(kafka, name, 2);
         send(1, "{'n':3}");
         assertStops(cluster.run(ingest("--merge", "--once")), "grown to 2", "--grown-at");
         assertStops(cluster.run(ingest("--merge", "--once", "--grown-at", "3,0")), "ends at 2");
@@ -328,6 +327,6 @@ class IngestPositionIT {
     }
 
     private void createTopic() throws Exception {
-        kafka.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
+        Topics.create(kafka, new NewTopic(name, 1, (short) 3));
     }
 }

@@ -147,9 +147,7 @@ class IngestRulesIT {
         Path schema = Files.writeString(dir.resolve("schema.avsc"), SCHEMA);
         cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", schema.toString());
         try (Admin admin = Admin.create(settings)) {
-            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(topicSettings)))
-                    .all()
-                    .get();
+            Topics.create(admin, new NewTopic(name, 1, (short) 1).configs(topicSettings));
         }
     }
 }

@@ -31,7 +31,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -207,7 +206,7 @@ class MergingFeedsIT {
     @Test
     void eachMessageCountsOnceThoughAFeedFreezesAndNodesDieAndThenOnceMoreInAReplay() throws Exception {
         create("merge-faults", "--checkpoint", "4s", "--keep", "1");
-        kafka.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all().get();
+        Topics.grow(kafka, name, 2);
         String[] command = ingest("--add", "views", "--append", "recent", "--keep-last", "3");
         AtomicInteger rounds = new AtomicInteger();
         List<Process> feeds = new ArrayList<>(List.of(start(command), start(command)));
@@ -359,6 +358,6 @@ class MergingFeedsIT {
         String[] create = {"dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", file("s", SCHEMA)
         };
         cluster.tarn(ObjectArrays.concat(create, options, String.class));
-        kafka.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
+        Topics.create(kafka, new NewTopic(name, 1, (short) 3));
     }
 }

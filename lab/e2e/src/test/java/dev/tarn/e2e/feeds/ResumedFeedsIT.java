@@ -270,9 +270,7 @@ class ResumedFeedsIT {
         create(dataset);
         topic = dataset;
         backup = dir.resolve("all.backup").toString();
-        kafka.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)))
-                .all()
-                .get();
+        Topics.create(kafka, new NewTopic(topic, partitions, (short) 1));
     }
 
     private void create(String dataset) {

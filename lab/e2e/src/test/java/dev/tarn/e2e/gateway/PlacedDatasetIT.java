@@ -102,7 +102,7 @@ class PlacedDatasetIT {
         Map<String, Object> settings = Topics.settings(brokers);
         try (Admin admin = Admin.create(settings);
                 var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(new NewTopic(NAME, 1, (short) 3))).all().get();
+            Topics.create(admin, new NewTopic(NAME, 1, (short) 3));
             members()
                     .forEach(member ->
                             producer.send(new ProducerRecord<>(NAME, text(member, item), "{\"n\":" + item + "}")));

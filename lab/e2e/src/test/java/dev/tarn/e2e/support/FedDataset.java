@@ -58,9 +58,7 @@ public abstract class FedDataset {
 
     public void createTopic(int partitions) throws Exception {
         topic = name;
-        kafka.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)))
-                .all()
-                .get();
+        Topics.create(kafka, new NewTopic(topic, partitions, (short) 1));
     }
 
     public void send(int partition, long key, String value) {
