@@ -21,6 +21,14 @@
       <artifactId>tarn-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+    </dependency>
     <!-- Only for making certificates, which clients never do. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>

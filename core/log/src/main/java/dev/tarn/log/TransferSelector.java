@@ -91,7 +91,7 @@ final class TransferSelector extends Selector {
                 Map.of(),
                 false,
                 false,
-                ClientUtils.createChannelBuilder(settings, time, context),
+                KafkaTls.calling(settings, () -> ClientUtils.createChannelBuilder(settings, time, context)),
                 buffers,
                 context);
         this.settings = settings;

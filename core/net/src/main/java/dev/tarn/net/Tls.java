@@ -1,40 +1,23 @@
 package dev.tarn.net;
 
 import com.google.common.base.Throwables;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.net.HostAndPort;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.security.Engines;
 import dev.tarn.security.Keyring;
-import dev.tarn.security.Keys;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.UncheckedIOException;
-import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts TLS on channels, with the keys of the moment. Netty uses BoringSSL where it loads, and else the JDK's. */
+/** Puts TLS on channels, with the keys of the moment. */
 public final class Tls {
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
-
-    private static final LoadingCache<Keys, SslContext> CALLING = contexts(keys -> SslContextBuilder.forClient()
-            .keyManager(keys.own().key(), keys.own().chain())
-            .endpointIdentificationAlgorithm("HTTPS")
-            .protocols(Keys.PROTOCOL));
-    private static final LoadingCache<Keys, SslContext> MUTUAL =
-            contexts(keys -> serving(keys).clientAuth(ClientAuth.REQUIRE).protocols(Keys.PROTOCOL));
-    private static final LoadingCache<Keys, SslContext> ONE_WAY =
-            contexts(keys -> serving(keys).protocols(Keys.PROTOCOL, "TLSv1.2"));
 
     private final Keyring keyring;
     private final long bytesPerKey;
@@ -52,7 +35,7 @@ public final class Tls {
         }
         Keyring keyring = Keyring.of(security);
         keyring.requireCluster(cluster.id());
-        return new Tls(keyring, TlsRecords.BYTES_PER_KEY);
+        return new Tls(keyring, Engines.BYTES_PER_KEY);
     }
 
     Tls wearingOutAfter(long bytes) {
@@ -65,7 +48,7 @@ public final class Tls {
 
     /** For a gateway's callers, which log in by password. */
     public void acceptAnyone(Channel channel) {
-        SSLEngine engine = ONE_WAY.getUnchecked(keyring.keys()).newEngine(channel.alloc());
+        SSLEngine engine = Engines.acceptingAnyone(keyring.keys(), channel.alloc());
         channel.pipeline().addFirst(new SslHandler(engine) {
             @Override
             public void exceptionCaught(ChannelHandlerContext context, Throwable cause) throws Exception {
@@ -93,38 +76,21 @@ public final class Tls {
 
     /** For a caller that must show a certificate. */
     TlsRecords acceptCertified(Channel channel) {
-        return watch(channel, MUTUAL.getUnchecked(keyring.keys()).newEngine(channel.alloc()));
+        return watch(channel, Engines.acceptingCertified(keyring.keys()));
     }
 
     /** For a node that must prove to be this host. */
     TlsRecords callTo(HostAndPort node, Channel channel) {
-        return watch(
-                channel,
-                CALLING.getUnchecked(keyring.keys()).newEngine(channel.alloc(), node.getHost(), node.getPort()));
+        return watch(channel, Engines.calling(keyring.keys(), node.getHost(), node.getPort()));
     }
 
-    /** Loads the library now, rather than on a network thread while the first call's time runs out. */
     void prepareToCall() {
-        CALLING.getUnchecked(keyring.keys());
+        Engines.prepareToCall(keyring.keys());
     }
 
     private TlsRecords watch(Channel channel, SSLEngine engine) {
         keyring.watch(engine, unused -> Sockets.close(channel));
         channel.closeFuture().addListener(closed -> keyring.forget(engine));
         return new TlsRecords(engine, bytesPerKey);
-    }
-
-    private static SslContextBuilder serving(Keys keys) {
-        return SslContextBuilder.forServer(keys.own().key(), keys.own().chain());
-    }
-
-    private static LoadingCache<Keys, SslContext> contexts(Function<Keys, SslContextBuilder> builder) {
-        return CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(keys -> {
-            try {
-                return builder.apply(keys).trustManager(keys.authorities()).build();
-            } catch (SSLException e) {
-                throw new UncheckedIOException(e);
-            }
-        }));
     }
 }

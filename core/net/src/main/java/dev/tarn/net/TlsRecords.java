@@ -15,9 +15,6 @@ import javax.net.ssl.SSLException;
  * <p>The JDK's own AES-GCM would seal 15 KB in 310 µs until it is compiled, against BoringSSL's 1. See journal/lean-links.md.
  */
 final class TlsRecords {
-    /** RFC 8446 allows one AES-GCM key 2^24.5 full records, and this is 2^24. */
-    static final long BYTES_PER_KEY = 1L << 38;
-
     private static final byte[] NO_BYTES = {};
     private static final ByteBuffer NOTHING = ByteBuffer.wrap(NO_BYTES);
 

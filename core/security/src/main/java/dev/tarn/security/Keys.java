@@ -12,7 +12,7 @@ import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** What a process's security files said at one time. Immutable. */
 public final class Keys {
@@ -65,7 +65,11 @@ public final class Keys {
     /** As the TLS contexts have them. */
     @VisibleForTesting
     List<X509Certificate> trusted() {
-        return List.of(((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers());
+        return List.of(trustManager().getAcceptedIssuers());
+    }
+
+    X509ExtendedTrustManager trustManager() {
+        return (X509ExtendedTrustManager) trustManagers.getTrustManagers()[0];
     }
 
     /** For the JDK's own TLS. */

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import dev.tarn.log.KafkaTls;
 import java.util.List;
 import kafka.network.Processor;
 import kafka.network.SocketServer;
@@ -48,7 +49,7 @@ final class GuardedPort {
             SocketServer server, Processor thread, RequestRoom room, int mostConnections) {
         Selector stock = thread.selector();
         GuardedSelector guarded = new GuardedSelector(
-                (ChannelBuilder) Fields.get(stock, "channelBuilder"),
+                KafkaTls.accepting(server.config(), (ChannelBuilder) Fields.get(stock, "channelBuilder")),
                 room,
                 mostConnections,
                 server.config().socketRequestMaxBytes(),

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import dev.tarn.log.KafkaTls;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.List;
@@ -53,14 +54,16 @@ final class LeaderConnection implements BlockingSend {
                 "replica-fetcher",
                 Map.of("fetcher", name),
                 false,
-                ChannelBuilders.clientChannelBuilder(
-                        config.interBrokerSecurityProtocol(),
-                        JaasContext.Type.SERVER,
+                KafkaTls.calling(
                         config,
-                        config.interBrokerListenerName(),
-                        config.saslMechanismInterBrokerProtocol(),
-                        time,
-                        context),
+                        () -> ChannelBuilders.clientChannelBuilder(
+                                config.interBrokerSecurityProtocol(),
+                                JaasContext.Type.SERVER,
+                                config,
+                                config.interBrokerListenerName(),
+                                config.saslMechanismInterBrokerProtocol(),
+                                time,
+                                context)),
                 context);
         client =
                 new NetworkClient(
