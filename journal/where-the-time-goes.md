@@ -129,3 +129,41 @@ Written before any machine was borrowed. One machine can't hold 900 servers with
 1. With the shipped JVM flags on every node, is the log's CPU still what runs out in a push beside the stream, or was that the drill's own doing?
 2. On what does a log node, a server and a writer spend its CPU there?
 3. After the work, with the same plan: what has each phase gained, and does any read or write fail?
+
+## The table at 3 × 300, before that work
+
+This is one run of commit `048debf3` with `trials/full-size/calm.toml`, on 151 machines of 4 cores, with TLS and 30, 50 and 80 ms between the regions. Ten servers share a machine, and a region has nine log nodes.
+A region takes 150 reads of 100 keys and 3,333 writes a second, of 8 KB on average, and the push is 2.5 GB from 30 machines. Two things differ from [the last drill of this size](drill.md#3--300-with-wide-reads):
+the servers have the optimising compiler, and the reads are halved. The columns are as above, and the limits again use 160 MB/s for a machine.
+
+| Phase | Machines | Limit, and how it is counted | Half | 90% | Last | Computing | Sending | Disk | Taken by the host | Waiting, and for what | Why the last were last |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| 900 servers start | Servers | 24: the 9.6 s of CPU that each uses | 24 | 26 | 31 | 92% | 2% | 0% | 1% | 1% | Slower machines: 9 of the last 10 were on two |
+| A push begins, under load | Log | 0.3: two commits | 5.7 | 5.9 | 5.9 | 42% | 18% | 2% | 3% | 35%, for the cut (2.3 s) and the topic (2.2 s) | No tail |
+| It is written, with no other load | Log | 3: each log node sends 0.48 GB | 13.3 | 14.1 | 15.2 | 34% | 12% | 0% | 2% | 52%, for the pushers' windows | West's pushers, which are farthest |
+| **It is written beside reads and the stream** | Log | 3.3 | 10.0 | 11.4 | 11.9 | 40% | 22% | 2% | 3% | 34%, likewise | The same |
+| It is loaded | Servers | 1.5: each machine takes in 0.25 GB | 12.9 | 13.9 | 14.8 | 54% | 16% | 0% | 3% | 26%, for the log | No tail |
+| It is swapped in, from its seal | Servers | 0.3: two commits | 2.3 | 2.4 | 2.7 | 59% | 15% | 0% | 3% | 22%, for west to be ready | No tail |
+| A tenth of two regions is rebuilt | Servers | 32: the wait of 30 s, and the bytes | 44 | 48 | 53 | 32% | 13% | 0% | 1% | 53%, mostly for that wait | A slower machine had 3 of the last 4 |
+| After a region and a zone die, lag is under 3 s | Servers | 3: Kafka's timeout | 6.5 | 9.0 | 12 | 27% | 12% | 0% | 2% | 57%, a third of it on the dead machines | The same machine, which was 13% idle |
+
+The two rows on writing and the one on loading count from the moment at which the push had begun, and their shares include the seconds before it.
+
+| One read of 100 keys, ms | Typical | Slowest 1% | An echo beside it: typical | Slowest 1% | Failed |
+|---|--:|--:|--:|--:|--:|
+| The first 10 s | 13 | 647 | 12 | 70 | 0 |
+| Steady, seconds 10 to 20 | 8.7 | 27 | 8.6 | 51 | 0 |
+| The push's worst 10 s | 15 | 190 | 15 | 60 | 0 |
+| The first 10 s of the loss | 23 | 614 | 13 | 218 | 0 |
+
+**The drill passed.** No read or write failed, all eight promises were kept, and all 2,101 rebuilds ended in time. The last one had left 44,478 writes unconfirmed.
+So our belief that the log's CPU runs out at this load was wrong: its nodes were over half idle in calm, and a third idle in the push. The fixes to stalls, the halved reads and other machines lie between the two runs too, so the compiler alone can't be given the credit.
+
+| Process | Cores in calm | Where they go, by `trials/full-size/Hottest.java` |
+|---|--:|---|
+| A log node, which leads 370 writes a second | 0.96 | Requests, and not bytes. Network threads take 28%, handlers 24%, followers 12%, syncs 10% and proofs of ends 10%. The cipher is under 3% |
+| A server, for 100 writes and 28 messages of reads a second | 0.11, and its compilers | Its main thread takes 43%, folding and the log's reader a third, and reads 8% |
+| A writer of 333 writes a second | 0.35 in Kafka's thread | The walk over all partitions takes 55% of that |
+| A controller | 0.2 | Its review of all placements takes 60% |
+
+So the work goes to what a write costs in requests, to the walks over partitions, to the pushers' windows, and to the connections that a crowd opens as it starts and after a loss.

@@ -21,7 +21,8 @@ It needs Linux, JDK 25 in `JAVA_HOME`, Python 3.11 and `tarn`'s usual tools. Eac
 | Size | Arguments of `build.sh` | Machines |
 |---|---|---|
 | 3 × 300 | `--plan lab/verify/drills/many-machines.toml --logs 9` | 151 of 4 cores |
+| 3 × 300, for timing | `--plan journal/trials/full-size/calm.toml --logs 9` | The same |
 | 3 × 1,500 | `--plan journal/trials/full-size/full-size.toml --servers 1500 --server-machines 48 --logs 12` | 253 of 8 cores |
 | 3 × 4, to try the scripts | `--plan journal/trials/full-size/small.toml --servers 4 --server-machines 4 --logs 1 --host 127.0.0.1{}` | 22, as processes of one machine, with `TARN_CROWDED=1` |
 
-In place of `whole`, its steps can be run one by one: `start`, `prepare`, `drill SECOND-0`, `pack` and `stop`. `look` prints how a machine stands.
+In place of `whole`, its steps can be run one by one: `start`, `prepare`, `drill SECOND-0`, `pack` and `stop`. `look` prints how a machine stands. `profile NAME SECONDS` records where a process spends its CPU, and `java Hottest.java FILE` sums that up.
