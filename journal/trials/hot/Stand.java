@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A server's read path with nothing behind it. Arguments: folder, port, keys, value bytes, and an embedding's floats or 0. */
 public class Stand {
-    static final int PARTITIONS = 6;
+    static final int PARTITIONS = 12;
     static final String SCHEMA = """
             {"type": "record", "name": "Member", "fields": [{"name": "id", "type": "string"}, {"name": "text", "type": "string"},
               {"name": "embedding", "type": {"type": "array", "items": "float"}}]}""";

@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import com.google.common.base.Utf8;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,13 @@ final class Cursor {
     private Cursor(ByteBuffer value, long freeItems) {
         buffer = value.order(ByteOrder.LITTLE_ENDIAN);
         itemsLeft = freeItems + (long) ITEMS_PER_BYTE * buffer.limit();
+    }
+
+    /** Begins again on another value in the same array. Positions then count from the array's start. */
+    void restart(int start, int length) {
+        buffer.limit(start + length);
+        position = start;
+        itemsLeft = STORED_ITEMS + (long) ITEMS_PER_BYTE * length;
     }
 
     /** For checking a value in one pass, before it is stored. */
@@ -203,6 +211,14 @@ final class Cursor {
         byte[] bytes = new byte[(int) length];
         buffer.get(start, bytes);
         return bytes;
+    }
+
+    /** Passes over a string, and returns whether it is UTF-8. */
+    boolean skipUtf8() {
+        long length = readLong();
+        return buffer.hasArray()
+                ? Utf8.isWellFormed(buffer.array(), buffer.arrayOffset() + advance(length), (int) length)
+                : Utf8.isWellFormed(read(length));
     }
 
     String readString() {

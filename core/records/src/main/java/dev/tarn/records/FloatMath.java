@@ -1,50 +1,70 @@
 package dev.tarn.records;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Sums over a run of floats, in double precision. The products have a loop of their own, which the compiler vectorizes. It
- * may not reorder a sum. For one thread.
+ * Sums over a run of floats, in double precision and without garbage. Eight products are added up before they join the total, so that
+ * the additions overlap. Another order would change the last bits, in which all servers agree. For one thread.
  */
 final class FloatMath {
-    private final float[] floats;
-    private final double[] products;
+    private static final VarHandle FLOAT = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] bytes = {};
+    private int start;
     private int count;
 
-    FloatMath(int maxCount) {
-        floats = new float[maxCount];
-        products = new double[maxCount];
-    }
-
-    /** Takes so many little-endian floats from {@code start} on. */
-    void load(ByteBuffer bytes, int start, int count) {
-        this.count = count;
-        bytes.slice(start, count * Float.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asFloatBuffer()
-                .get(floats, 0, count);
+    /** Takes so many little-endian floats from {@code from} on. They are read in place if the buffer has an array. */
+    void load(ByteBuffer buffer, int from, int floats) {
+        count = floats;
+        if (buffer.hasArray()) {
+            bytes = buffer.array();
+            start = buffer.arrayOffset() + from;
+        } else {
+            bytes = new byte[floats * Float.BYTES];
+            start = 0;
+            buffer.get(from, bytes);
+        }
     }
 
     /** The dot product with the other's elements from {@code from} on. */
-    double dot(float[] other, int from) {
-        double[] p = products;
-        for (int i = 0; i < count; i++) {
-            p[i] = (double) floats[i] * other[from + i];
-        }
+    double dot(double[] other, int from) {
         double sum = 0;
         int i = 0;
-        // Eight products are added up before they join the total, so that the additions overlap.
         for (; i < count - 7; i += 8) {
-            sum += ((p[i] + p[i + 1]) + (p[i + 2] + p[i + 3])) + ((p[i + 4] + p[i + 5]) + (p[i + 6] + p[i + 7]));
+            int j = from + i;
+            sum += ((at(i) * other[j] + at(i + 1) * other[j + 1])
+                            + (at(i + 2) * other[j + 2] + at(i + 3) * other[j + 3]))
+                    + ((at(i + 4) * other[j + 4] + at(i + 5) * other[j + 5])
+                            + (at(i + 6) * other[j + 6] + at(i + 7) * other[j + 7]));
         }
         for (; i < count; i++) {
-            sum += p[i];
+            sum += at(i) * other[from + i];
         }
         return sum;
     }
 
     double squares() {
-        return dot(floats, 0);
+        double sum = 0;
+        int i = 0;
+        for (; i < count - 7; i += 8) {
+            sum += ((square(i) + square(i + 1)) + (square(i + 2) + square(i + 3)))
+                    + ((square(i + 4) + square(i + 5)) + (square(i + 6) + square(i + 7)));
+        }
+        for (; i < count; i++) {
+            sum += square(i);
+        }
+        return sum;
+    }
+
+    private double square(int index) {
+        double value = at(index);
+        return value * value;
+    }
+
+    private double at(int index) {
+        return (float) FLOAT.get(bytes, start + index * Float.BYTES);
     }
 }

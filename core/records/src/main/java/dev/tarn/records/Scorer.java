@@ -1,8 +1,11 @@
 package dev.tarn.records;
 
-import com.google.common.primitives.Ints;
 import dev.tarn.protocol.get.View;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scorer implements ViewFunction {
     private static final byte[] NO_SCORE = {};
+    private static final VarHandle FLOAT = MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.BIG_ENDIAN);
 
     private final Schemas schemas;
     private final int shownId;
     private final Schema.Field field;
-    private final FloatMath math;
-    private final float[] query;
+    private final FloatMath math = new FloatMath();
+    private final double[] query;
     private final boolean cosine;
     private final double queryNorm;
+
+    // Reused, since garbage for each key would bring a collection several times a second.
+    private final byte[] result = new byte[Float.BYTES];
+    private Cursor excerpts = new Cursor(NO_SCORE);
 
     // Of the vector that is being scored.
     private double dot;
@@ -30,8 +38,9 @@ final class Scorer implements ViewFunction {
         this.schemas = schemas;
         shownId = schemas.newestShowing(score.field());
         field = schemas.shownField(shownId, score.field());
-        query = score.query();
-        math = new FloatMath(query.length);
+        float[] asked = score.query();
+        query = new double[asked.length];
+        Arrays.setAll(query, i -> asked[i]);
         cosine = score.metric() == View.Metric.COSINE;
         requireVector(field);
         for (double element : query) {
@@ -47,7 +56,7 @@ final class Scorer implements ViewFunction {
     public byte[] apply(ByteBuffer value) {
         Cursor in = new Cursor(value);
         int id = in.readSchemaId();
-        return in.isMixed() ? scoreMixed(id, in) : scoreField(skipToVector(id, in), in);
+        return (in.isMixed() ? scoreMixed(id, in) : scoreField(skipToVector(id, in), in)).clone();
     }
 
     @Override
@@ -70,7 +79,19 @@ final class Scorer implements ViewFunction {
     public byte[] applyToExcerpt(ByteBuffer excerpt) {
         Cursor in = new Cursor(excerpt);
         int id = in.readSchemaId();
-        return in.isMixed() ? scoreMixed(id, in) : scoreField(written(id), in);
+        return (in.isMixed() ? scoreMixed(id, in) : scoreField(written(id), in)).clone();
+    }
+
+    @Override
+    public byte[] applyToExcerpt(byte[] bytes, int start, int length) {
+        if (excerpts.buffer().array() != bytes) {
+            excerpts = new Cursor(bytes);
+        }
+        excerpts.restart(start, length);
+        int id = excerpts.readSchemaId();
+        return excerpts.isMixed()
+                ? applyToExcerpt(ByteBuffer.wrap(bytes, start, length))
+                : scoreField(written(id), excerpts);
     }
 
     private static void requireVector(Schema.Field field) {
@@ -141,7 +162,8 @@ final class Scorer implements ViewFunction {
             throw wrongLength(length);
         }
         double norms = cosine ? queryNorm * Math.sqrt(squares) : 1;
-        return Ints.toByteArray(Float.floatToRawIntBits(norms == 0 ? 0 : (float) (dot / norms)));
+        FLOAT.set(result, 0, norms == 0 ? 0f : (float) (dot / norms));
+        return result;
     }
 
     private int addItems(Schema element, Cursor in) {
@@ -158,7 +180,7 @@ final class Scorer implements ViewFunction {
 
     private int addBytes(byte[] vector) {
         for (int i = 0; i < Math.min(vector.length, query.length); i++) {
-            dot += (double) vector[i] * query[i];
+            dot += vector[i] * query[i];
             squares += vector[i] * vector[i];
         }
         return vector.length;

@@ -1,6 +1,5 @@
 package dev.tarn.records;
 
-import com.google.common.base.Utf8;
 import com.google.common.collect.MapMaker;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +149,6 @@ final class TypeCheck {
     }
 
     private static void checkString(Cursor in) {
-        Cursor.require(Utf8.isWellFormed(in.read(in.readLong())), "a string is not UTF-8");
+        Cursor.require(in.skipUtf8(), "a string is not UTF-8");
     }
 }

@@ -16,4 +16,9 @@ public interface ViewFunction {
 
     /** The same as {@link #apply}, given only the bytes of the value's {@link #span}. */
     byte[] applyToExcerpt(ByteBuffer excerpt);
+
+    /** Applies the view to an excerpt in an array, with as little garbage as it can. The next call may overwrite the result. */
+    default byte[] applyToExcerpt(byte[] bytes, int start, int length) {
+        return applyToExcerpt(ByteBuffer.wrap(bytes, start, length));
+    }
 }

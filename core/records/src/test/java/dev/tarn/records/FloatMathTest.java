@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -12,11 +13,11 @@ class FloatMathTest {
     @Test
     void agreesWithPlainSumsAtAnyLengthAndAlignment() {
         Random random = new Random(1);
-        FloatMath math = new FloatMath(70);
+        FloatMath math = new FloatMath();
         for (int count = 70; count >= 0; count--) {
             int start = count % 5;
             ByteBuffer bytes = ByteBuffer.allocate(start + count * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            float[] query = new float[2 + count];
+            double[] query = new double[2 + count];
             double dot = 0;
             double squares = 0;
             for (int i = 0; i < count; i++) {
@@ -26,9 +27,12 @@ class FloatMathTest {
                 dot += (double) value * query[2 + i];
                 squares += (double) value * value;
             }
-            math.load(bytes, start, count);
-            assertThat(math.dot(query, 2)).isCloseTo(dot, within(1e-12));
-            assertThat(math.squares()).isCloseTo(squares, within(1e-12));
+            int skipped = start / 2;
+            for (ByteBuffer from : List.of(bytes, bytes.asReadOnlyBuffer())) {
+                math.load(from.slice(skipped, from.capacity() - skipped), start - skipped, count);
+                assertThat(math.dot(query, 2)).isCloseTo(dot, within(1e-12));
+                assertThat(math.squares()).isCloseTo(squares, within(1e-12));
+            }
         }
     }
 }

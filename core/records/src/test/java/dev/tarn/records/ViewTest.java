@@ -158,6 +158,11 @@ class ViewTest {
                         Arrays.copyOf(value, span.idBytes()), Arrays.copyOfRange(value, span.start(), span.end()));
                 assertThat(excerpt).doesNotContain('x');
                 assertThat(function.applyToExcerpt(direct(excerpt))).isEqualTo(function.apply(direct(value)));
+                byte[] twice = Bytes.concat(new byte[3], excerpt, excerpt, new byte[5]);
+                for (int start : List.of(3, 3 + excerpt.length, 3)) {
+                    assertThat(function.applyToExcerpt(twice, start, excerpt.length))
+                            .isEqualTo(function.apply(direct(value)));
+                }
             }
         }
     }

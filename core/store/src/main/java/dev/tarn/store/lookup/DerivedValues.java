@@ -69,7 +69,7 @@ public final class DerivedValues {
         if (end == 0 || !probe.atEntry()) {
             return false;
         }
-        long[] found = new long[2];
+        long[] found = batch.words;
         table.get(probe.hash() ^ purpose, found, 0);
         int size = (int) found[0];
         int valueStart = KEY_AT + probe.keyLength;

@@ -48,6 +48,9 @@ public final class LookupBatch {
 
     private static final int KEPT_BUFFER_BYTES = 1 << 20;
 
+    /** Room for what an {@link ExcerptTable} has of one key. */
+    final long[] words = new long[2];
+
     private final Prefetcher prefetcher = new Prefetcher();
     private Probe[] probes = {};
     private int count;

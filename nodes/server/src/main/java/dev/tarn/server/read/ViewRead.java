@@ -23,8 +23,6 @@ final class ViewRead {
     private final ExcerptReader excerpts;
     private final List<String> fields;
     private final long purpose;
-    /** Reused, since garbage for each key would bring a collection twice a second. */
-    private ByteBuffer window = ByteBuffer.allocate(0);
 
     /** @param schemaId the newest that the caller shows, which may be a held push's */
     ViewRead(DatasetView dataset, int schemaId, View view, ExcerptReader excerpts, int keys) {
@@ -54,12 +52,9 @@ final class ViewRead {
         return excerpts.read(key);
     }
 
-    @SuppressWarnings("ReferenceEquality")
+    /** The next call may overwrite the result. */
     byte[] ofExcerpt(byte[] bytes, int start, int length) {
-        if (window.array() != bytes) {
-            window = ByteBuffer.wrap(bytes);
-        }
-        return function.applyToExcerpt(window.limit(start + length).position(start));
+        return function.applyToExcerpt(bytes, start, length);
     }
 
     /** The bytes of a value that this view depends on. */
