@@ -45,6 +45,11 @@ public record LogRecord(
 
     /** A stream's record as its writer made it. Whatever reads a put's value needs this, and {@link #value} has all else for less. */
     public byte[] asWritten() {
+        return restore().record();
+    }
+
+    /** The record as its writer made it, for a caller that would go on to unpack its put. */
+    public SpanParts.Written restore() {
         return SpanParts.asWritten(value(), dictionary);
     }
 

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What makes a record of the stream log sound. A writer refuses all that a replica would skip. */
 public final class StreamRecords {
@@ -115,6 +116,11 @@ public final class StreamRecords {
 
     /** Throws unless a write is within the limits, and fits the schema that it names. */
     public static void validate(StreamRecord record, DatasetCodec codec, Origin origin) {
+        validate(record, codec, origin, null);
+    }
+
+    /** @param unpackedPut what the record's put unpacks to, if the caller knows that */
+    public static void validate(StreamRecord record, DatasetCodec codec, Origin origin, byte @Nullable [] unpackedPut) {
         Limits.checkKeyLength(record.getKey().size());
         Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);
         Limits.check("A label's size in bytes", record.getLabelBytes().size(), Limits.LABEL_BYTES);
@@ -134,7 +140,8 @@ public final class StreamRecords {
         if (record.getIfPresent() && !record.hasSet()) {
             throw new Misfit("Only a set can depend on its key's presence");
         }
-        ByteBuffer row = row(record);
+        ByteBuffer row = unpackedPut != null && record.getPacked() ? ByteBuffer.wrap(unpackedPut) : row(record);
+        Limits.check("A value's size in bytes", row.remaining(), Limits.VALUE_BYTES);
         if (record.getTiesSchemaId() != 0) {
             if (!record.hasPut() || !codec.isOrdered() || record.getTiesSchemaId() <= ValueCodec.schemaId(row)) {
                 throw new Misfit("Only an ordered put can settle its ties by a later schema");

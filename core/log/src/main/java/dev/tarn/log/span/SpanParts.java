@@ -3,6 +3,7 @@ package dev.tarn.log.span;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.common.base.Suppliers;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
@@ -23,14 +24,18 @@ public final class SpanParts {
                 tagged.stream().map(part -> parse(part).getPut().toByteArray()).toList()));
     }
 
+    /** @param unpackedPut the value of the record's put, if restoring the record took that */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Written(byte[] record, byte @Nullable [] unpackedPut) {}
+
     /** The record as its writer made it. Throws if it needs a dictionary and there is none, since a saved write may not be skipped. */
-    public static byte[] asWritten(byte[] logged, @Nullable SpanParts parts) {
+    public static Written asWritten(byte[] logged, @Nullable SpanParts parts) {
         SpanTag tag = SpanTag.of(ByteBuffer.wrap(logged));
         if (tag == null) {
-            return logged;
+            return new Written(logged, null);
         }
         if (!tag.isShrunk()) {
-            return Arrays.copyOfRange(logged, SpanTag.BYTES, logged.length);
+            return new Written(Arrays.copyOfRange(logged, SpanTag.BYTES, logged.length), null);
         }
         if (parts == null) {
             throw new TarnException(
@@ -38,13 +43,20 @@ public final class SpanParts {
                     "A write came without its dictionary. The program that read it from the log is of an earlier release, so upgrade that");
         }
         StreamRecord put = parse(logged);
-        byte[] value = parts.dictionary.get().restore(put.getPut().toByteArray());
-        return put.toBuilder().setPut(unsafeWrap(value)).build().toByteArray();
+        PutDictionary.Restored restored =
+                parts.dictionary.get().restore(put.getPut().toByteArray());
+        return new Written(
+                put.toBuilder().setPut(unsafeWrap(restored.packed())).build().toByteArray(), restored.value());
     }
 
     private static StreamRecord parse(byte[] tagged) {
         try {
-            return StreamRecord.parser().parseFrom(tagged, SpanTag.BYTES, tagged.length - SpanTag.BYTES);
+            CodedInputStream in = unsafeWrap(tagged, SpanTag.BYTES, tagged.length - SpanTag.BYTES)
+                    .newCodedInput();
+            in.enableAliasing(true);
+            StreamRecord record = StreamRecord.parser().parseFrom(in);
+            in.checkLastTagWas(0);
+            return record;
         } catch (InvalidProtocolBufferException e) {
             throw new TarnException(ErrorCode.CORRUPT, "A record that a log node has tagged is malformed", e);
         }

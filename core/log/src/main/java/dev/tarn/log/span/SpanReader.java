@@ -15,7 +15,8 @@ public final class SpanReader {
     /** The record as its writer made it, for a caller that began at the log's start. */
     public byte[] asWritten(long offset, byte[] record) {
         SpanTag tag = SpanTag.of(ByteBuffer.wrap(record));
-        return SpanParts.asWritten(record, tag != null && follow(offset, record, tag) ? dictionary() : null);
+        return SpanParts.asWritten(record, tag != null && follow(offset, record, tag) ? dictionary() : null)
+                .record();
     }
 
     /** Returns whether it has all the parts that came before the record. */

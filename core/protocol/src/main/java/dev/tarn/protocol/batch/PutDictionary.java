@@ -35,9 +35,14 @@ public final class PutDictionary implements AutoCloseable {
         return PackedValues.pack(PackedValues.unpack(packed), LEVEL, tables, packed.length / LARGEST_GAIN);
     }
 
-    /** The stream form of a value that {@link #shrink} gave. */
-    public byte[] restore(byte[] shrunk) {
-        return PackedValues.pack(PackedValues.unpack(shrunk, content));
+    /** A value, and its stream form. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Restored(byte[] value, byte[] packed) {}
+
+    /** Undoes {@link #shrink}. */
+    public Restored restore(byte[] shrunk) {
+        byte[] value = PackedValues.unpack(shrunk, content);
+        return new Restored(value, PackedValues.pack(value));
     }
 
     @Override

@@ -19,7 +19,9 @@ class PackedValuesTest {
     void aDictionaryOfPutsCanBeClosedOnceItHasBeenUsed() {
         byte[] packed = PackedValues.tryPack(new byte[5000]).orElseThrow();
         try (PutDictionary dictionary = new PutDictionary(List.of(packed))) {
-            assertThat(dictionary.restore(dictionary.shrink(packed))).isEqualTo(packed);
+            PutDictionary.Restored restored = dictionary.restore(dictionary.shrink(packed));
+            assertThat(restored.packed()).isEqualTo(packed);
+            assertThat(restored.value()).isEqualTo(PackedValues.unpack(packed));
         }
     }
 

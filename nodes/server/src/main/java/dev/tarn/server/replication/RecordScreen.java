@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a stream log's sound records from those to skip. The verdict is the same on every replica, whenever it is
@@ -69,6 +70,11 @@ public final class RecordScreen {
      * @param schemasCurrent whether the dataset has every schema that existed when the record was saved
      */
     Optional<StreamRecord> check(byte[] bytes, boolean schemasCurrent) {
+        return check(bytes, null, schemasCurrent);
+    }
+
+    /** @param unpackedPut what the record's put unpacks to, if the caller knows that */
+    Optional<StreamRecord> check(byte[] bytes, byte @Nullable [] unpackedPut, boolean schemasCurrent) {
         StreamRecord record = parse(bytes);
         // A new format is announced in the control log first, which stops an older release's state for good.
         if (Formats.newer(record.getFormat(), StreamRecords.FORMAT) && !schemasCurrent) {
@@ -115,7 +121,7 @@ public final class RecordScreen {
                             && codec.schemas().fingerprint(schema) == record.getSchemaFingerprint(),
                     "names a schema that the dataset doesn't have");
         }
-        StreamRecords.validate(record, codec, Origin.SAVED);
+        StreamRecords.validate(record, codec, Origin.SAVED, unpackedPut);
         return Optional.of(record);
     }
 

@@ -3,6 +3,7 @@ package dev.tarn.server.replication;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.span.SpanParts;
 import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
@@ -314,9 +315,9 @@ public final class StreamWriter {
     private static Optional<StreamRecord> check(
             LogRecord logged, RecordScreen screen, boolean schemasCurrent, List<String> skipped) {
         // Outside the try, since a put that lacks its dictionary is a saved write.
-        byte[] written = logged.asWritten();
+        SpanParts.Written written = logged.restore();
         try {
-            return screen.check(written, schemasCurrent);
+            return screen.check(written.record(), written.unpackedPut(), schemasCurrent);
         } catch (TarnException unsound) {
             skipped.add("offset " + logged.offset() + ": " + unsound.getMessage());
             return Optional.of(RecordScreen.skipped(logged.value()));
