@@ -28,12 +28,12 @@ abstract class Request<R> extends CompletableFuture<R> {
 
     /**
      * Moves a transfer's deadline, since bytes of a large reply have arrived. A reply to a much later request doesn't count: it shows
-     * that this request is held up in the node, and not on the link.
+     * that this request is held up in the node, and not on the link. Nor does any for a transfer that its caller has given up.
      *
      * @param askedMs when that reply was asked for
      */
     final void sawBytes(long arrivedMs, long askedMs) {
-        if (isTransfer && askedMs < madeMs + timeoutMs) {
+        if (isTransfer && !isDone() && askedMs < madeMs + timeoutMs) {
             deadlineMs = Math.max(deadlineMs, arrivedMs + timeoutMs);
         }
     }

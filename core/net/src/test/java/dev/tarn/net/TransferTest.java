@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StreamReply;
@@ -80,12 +79,11 @@ class TransferTest {
         assertThat(request.deadlineMs).isEqualTo(request.madeMs + 5_000 + SILENCE_MS);
     }
 
-    /** Its caller chooses another donor only when it fails. */
     @Test
-    @KnownBug(value = "H2071", failsWith = "a trickle is given up")
-    void aTransferThatTricklesForAnHourEnds() {
+    void aTransferThatItsCallerHasGivenUpEndsThoughItTrickles() {
         Request<Reply> request = Request.of(Call.getDefaultInstance(), SILENCE_MS);
         request.isTransfer = true;
+        request.cancel(false);
         long hourLaterMs = request.madeMs + Duration.ofHours(1).toMillis();
         for (long nowMs = request.madeMs; nowMs < Math.min(hourLaterMs, request.deadlineMs); nowMs += 1_000) {
             request.sawBytes(nowMs, request.madeMs);

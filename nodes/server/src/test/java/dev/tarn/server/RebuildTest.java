@@ -388,6 +388,22 @@ class RebuildTest {
         assertThat(server.count("base.reread.bytes")).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRebuildThatEveryPeerRefusesReadsTheLogOnlyInItsTurn(boolean granted) throws IOException {
+        rig.logTurnBytesPerSecond = granted ? 10_000_000 : 0;
+        rig.replicas().forEach(peer -> peer.failsCopies = ErrorCode.OVERLOADED);
+        TestServer server = rig.server("a");
+        server.wipe();
+        server.start();
+        rig.loop.runFor(150_000);
+        assertThat(server.count("base.reread.bytes")).as("outside a turn").isZero();
+        assertThat(server.count("base.bytes", "source", "log_turn") > 0).isEqualTo(granted);
+
+        rig.replicas().forEach(peer -> peer.failsCopies = null);
+        awaitWhole(server);
+    }
+
     @Test
     void aLeaderWipedDuringAPushTakesFromTheLogOnlyWhatItsPeersLack() throws IOException {
         Manifest manifest = rig.write(102, rows("night 2"));

@@ -37,17 +37,23 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One server of a {@link Rig}, with its end of the network. */
 final class TestServer implements Transport {
     private static final long HOP_MS = 2;
+    private static final long LINK_TICK_MS = 20;
 
     final NodeConfig node;
     final MeterRegistry meters = new SimpleMeterRegistry();
@@ -64,6 +70,15 @@ final class TestServer implements Transport {
     /** If set, it fails each step of a copy with this, and answers probes and polls as ever. */
     @Nullable
     ErrorCode failsCopies;
+
+    /** If set, the replies to transfers that it sends, or those that it receives, share a link of so many bytes a second. */
+    long sendsPerSecond;
+
+    long receivesPerSecond;
+    long transferredBytes;
+    private final Map<String, Queue<Arrival>> arrivals = new LinkedHashMap<>();
+
+    private record Arrival(AtomicLong bytesLeft, Runnable done) {}
 
     /** If set, each background job waits so long for its turn. */
     long slowWorkWaitMs;
@@ -321,6 +336,42 @@ final class TestServer implements Transport {
         rig.loop.schedule(
                 timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
         return result;
+    }
+
+    @Override
+    public CompletableFuture<Reply> transfer(String address, Call call, long silenceMs, byte[] room) {
+        CompletableFuture<Reply> sent = call(address, call, silenceMs);
+        if (receivesPerSecond == 0 && sendsPerSecond(address) == 0) {
+            return sent;
+        }
+        return sent.thenCompose(reply -> {
+            CompletableFuture<Reply> arrived = new CompletableFuture<>();
+            transferredBytes += reply.getSerializedSize();
+            if (arrivals.isEmpty()) {
+                rig.loop.schedule(LINK_TICK_MS, this::moveBytes);
+            }
+            arrivals.computeIfAbsent(address, _ -> new ArrayDeque<>())
+                    .add(new Arrival(new AtomicLong(reply.getSerializedSize()), () -> arrived.complete(reply)));
+            return arrived;
+        });
+    }
+
+    private long sendsPerSecond(String address) {
+        return rig.server(address.substring(0, address.indexOf(':'))).sendsPerSecond;
+    }
+
+    /** Each connection gets an equal share, and carries its replies in order. */
+    private void moveBytes() {
+        arrivals.forEach((address, replies) -> {
+            long perSecond = receivesPerSecond == 0 ? sendsPerSecond(address) : receivesPerSecond / arrivals.size();
+            if (replies.element().bytesLeft().addAndGet(-perSecond * LINK_TICK_MS / 1000) <= 0) {
+                rig.loop.execute(replies.remove().done());
+            }
+        });
+        arrivals.values().removeIf(Queue::isEmpty);
+        if (!arrivals.isEmpty()) {
+            rig.loop.schedule(LINK_TICK_MS, this::moveBytes);
+        }
     }
 
     @Override

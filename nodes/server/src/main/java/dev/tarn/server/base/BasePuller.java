@@ -25,6 +25,7 @@ import dev.tarn.server.replication.PeerReader;
 import dev.tarn.server.replication.Timing;
 import dev.tarn.server.source.FailedDonors;
 import dev.tarn.server.source.PeerSurvey;
+import dev.tarn.server.source.SlowDonors;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
 import dev.tarn.server.work.Activity;
@@ -79,6 +80,7 @@ final class BasePuller {
     private boolean logFailed;
     private long reviewedPosition = -1;
     private long progressedMs;
+    private long chosenMs;
 
     /** For a donor, which a base that is late for its push takes before any other source. */
     private enum Search {
@@ -94,7 +96,7 @@ final class BasePuller {
         this.base = base;
         this.activity = activity;
         host = replica.host();
-        failedDonors = new FailedDonors(host.resources().loop());
+        failedDonors = new FailedDonors(host.resources().loop(), replica.owner().slowDonors());
         beganAsRebuild = use() == Budget.Use.REBUILD;
         beganLate = hosted.push().hasManifest()
                 || replica.openView().filter(Replica::caughtUp).isEmpty();
@@ -120,7 +122,7 @@ final class BasePuller {
         if (source == null && replica.bases().yieldsToCurrent(hosted.push())) {
             return;
         }
-        if (beganLate || hosted.push().getStage() == Push.Stage.ACTIVATED) {
+        if (beganLate || hosted.push().getStage() == Push.Stage.ACTIVATED || followsOutrunLeader()) {
             if (search == Search.DUE || (search == Search.FOUND_NONE && host.nowMs() >= nextSearchMs)) {
                 findDonor();
             }
@@ -131,10 +133,36 @@ final class BasePuller {
         switch (replica.state()) {
             case ReplicaState.Following(PeerReader leader) -> {
                 changeIfStalled(leader.address());
-                take(bypassesLeader ? new Source.TheLog() : new Source.Leader(leader.latest()));
+                if (bypassesLeader) {
+                    turnToLog();
+                } else {
+                    take(new Source.Leader(leader.latest()));
+                }
             }
-            case ReplicaState.Leading _ -> take(new Source.TheLog());
+            case ReplicaState.Leading _ -> turnToLog();
             default -> {}
+        }
+    }
+
+    private boolean followsOutrunLeader() {
+        return replica.state() instanceof ReplicaState.Following(PeerReader leader)
+                && failedDonors.isOutrun(leader.address());
+    }
+
+    /** In a mass rebuild all donors refuse steps, so that alone gives no right to the log. */
+    private void turnToLog() {
+        if (use() == Budget.Use.REBUILD && failedDonors.passesOverBusy()) {
+            takeLogTurn();
+        } else {
+            take(new Source.TheLog());
+        }
+    }
+
+    private void takeLogTurn() {
+        if (!logFailed && host.logTurn().ask(this)) {
+            take(new Source.TheLog());
+            sparesDonor = true;
+            progressedMs = host.nowMs();
         }
     }
 
@@ -148,12 +176,8 @@ final class BasePuller {
             }
         } else if (source instanceof Source.Donor(PeerSurvey.Answer donor)
                 && donor.reply().getBusy()
-                && use() == Budget.Use.REBUILD
-                && !logFailed
-                && host.logTurn().ask(this)) {
-            take(new Source.TheLog());
-            sparesDonor = true;
-            progressedMs = host.nowMs();
+                && use() == Budget.Use.REBUILD) {
+            takeLogTurn();
         }
     }
 
@@ -188,7 +212,7 @@ final class BasePuller {
         };
         activity.when(
                 rule.donorOfBase(hosted.push().getId(), base.position()),
-                found,
+                donor -> found.accept(donor.filter(_ -> !sparesDonor)),
                 failure -> found.accept(Optional.empty()));
     }
 
@@ -226,6 +250,7 @@ final class BasePuller {
         boolean same = source != null && source.peer().equals(wanted.peer());
         source = wanted;
         if (!same) {
+            chosenMs = host.nowMs();
             stopReading();
             wanted.peer().ifPresentOrElse(this::awaitBlocks, this::openLog);
         }
@@ -344,10 +369,11 @@ final class BasePuller {
                 fetch().setRebuild(use() == Budget.Use.REBUILD).setEndangered(isEndangered());
         ReplyArrays arrays = replica.owner().replyArrays();
         byte[] room = arrays.take();
-        Function<String, CompletableFuture<Reply>> ask = address -> host.resources()
-                .bulk()
-                .transport()
-                .transfer(address, call(fetch), Timing.BULK_TIMEOUT_MS, room)
+        SlowDonors.Fetch step = new SlowDonors.Fetch(
+                host.resources().bulk().transport(), call(fetch), Timing.BULK_TIMEOUT_MS, this::rivals);
+        Function<String, CompletableFuture<Reply>> ask = address -> replica.owner()
+                .slowDonors()
+                .transfer(address, chosenMs, step, room)
                 .whenCompleteAsync(
                         (reply, failure) -> judge(address, reply, failure),
                         host.resources().loop());
@@ -358,6 +384,11 @@ final class BasePuller {
                 .thenComposeAsync(
                         reply -> append(by, fetch.getFrom(), reply.getBaseReply(), () -> arrays.giveBack(room)),
                         host.resources().loop());
+    }
+
+    /** While a push is being written, no peer has the base whole. */
+    private List<String> rivals() {
+        return hosted.push().hasManifest() ? replica.peers().all() : List.of();
     }
 
     private void judge(String peer, @Nullable Reply reply, @Nullable Throwable failure) {

@@ -16,6 +16,7 @@ import dev.tarn.server.replication.LeaderLinks;
 import dev.tarn.server.replication.RecentChunks;
 import dev.tarn.server.rows.RowCursor;
 import dev.tarn.server.scan.RowScans;
+import dev.tarn.server.source.SlowDonors;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.Sweeper;
 import dev.tarn.server.work.Activity;
@@ -55,6 +56,7 @@ public final class Replicas {
     private final SpareBases spares;
     private final ReplyArrays replyArrays;
     private final DonorSpeeds donorSpeeds;
+    private final SlowDonors slowDonors;
     private final JobBatches liveJobs;
     private final LeaderLinks leaderLinks;
     private final RecentChunks recentChunks;
@@ -87,6 +89,8 @@ public final class Replicas {
         replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
         Resources resources = host.resources();
         donorSpeeds = new DonorSpeeds(resources.loop());
+        slowDonors =
+                new SlowDonors(resources.loop(), activity, resources.sizes().bulkChunk());
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
         leaderLinks = new LeaderLinks(
                 resources.loop(),
@@ -252,6 +256,10 @@ public final class Replicas {
 
     public ReplyArrays replyArrays() {
         return replyArrays;
+    }
+
+    public SlowDonors slowDonors() {
+        return slowDonors;
     }
 
     public DonorSpeeds donorSpeeds() {

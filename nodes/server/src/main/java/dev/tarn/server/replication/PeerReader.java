@@ -13,6 +13,7 @@ import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.source.FailedDonors;
 import dev.tarn.server.source.PeerSurvey.Answer;
+import dev.tarn.server.source.SlowDonors;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources.Lane;
@@ -38,6 +39,7 @@ public final class PeerReader {
     /** What the peer has taken since is the live stream. */
     private final long backlogEnd;
 
+    private final long chosenMs;
     private final Polled polled = new Polled();
 
     /** Null unless this is a server that follows a leader. */
@@ -77,6 +79,7 @@ public final class PeerReader {
         host = replica.host();
         this.activity = activity;
         latest = peer;
+        chosenMs = host.nowMs();
         peerMovedMs = host.nowMs();
         backlogEnd = peer.position();
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
@@ -136,8 +139,14 @@ public final class PeerReader {
                 .build();
         long sentMs = host.nowMs();
         long pollTimeoutMs = host.embedded() ? Timing.EMBEDDED_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS;
-        return lane.transport()
-                .transfer(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs, NO_ROOM)
+        SlowDonors.Fetch fetch = new SlowDonors.Fetch(
+                lane.transport(),
+                call,
+                bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs,
+                () -> replica.peers().all());
+        return replica.owner()
+                .slowDonors()
+                .transfer(address(), chosenMs, fetch, NO_ROOM)
                 .thenComposeAsync(
                         reply -> store(Answer.of(host, address(), reply.getStreamReply(), sentMs), bulk),
                         host.resources().loop())

@@ -37,7 +37,7 @@ public final class StreamPuller {
         this.replica = replica;
         this.activity = activity;
         host = replica.host();
-        failedDonors = new FailedDonors(host.resources().loop());
+        failedDonors = new FailedDonors(host.resources().loop(), replica.owner().slowDonors());
     }
 
     public void start() {

@@ -159,8 +159,11 @@ public record SourceRule(HostedReplica replica, PeerSurvey survey, FailedDonors 
     }
 
     private boolean canLead(Answer peer) {
+        // A poll of a server that has caught up has a fixed time, and so finds out by itself whether a slow peer will
+        // do.
+        boolean polls = replica.view().caughtUp() && !replica.host().embedded();
         return !lacksWrites(peer)
-                && !failed.passesOver(peer.address())
+                && !(polls ? failed.isPaused(peer.address()) : failed.passesOver(peer.address()))
                 && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
     }
 
