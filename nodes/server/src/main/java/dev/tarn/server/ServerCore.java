@@ -326,10 +326,7 @@ public final class ServerCore implements CallHandler {
                 copying || embedded.aboveFloor(),
                 resources.loop().nowMs());
         replicas.judgeStreams();
-        boolean lagging = replicas.holdsStreamUp();
-        boolean giveWay = lagging && !replicas.prolongsOutage();
-        FairExecutor.giveWay(resources.bulk().work(), giveWay);
-        FairExecutor.giveWay(resources.slowWork(), giveWay);
+        boolean lagging = replicas.order().isBehind();
         // Copies at the budget's floor would take as much if the controller admitted fewer.
         strained = slowed || (lagging && copying);
         boolean readsCount = !leaveReadsToOthers(slowed);

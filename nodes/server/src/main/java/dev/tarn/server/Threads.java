@@ -18,7 +18,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -91,11 +90,16 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     }
 
     private Executor pool(String job, ThreadRank rank) {
+        Executor pool = threads(job, rank, perPool);
+        return new FairExecutor(
+                pool, perPool, rank == ThreadRank.SPARE ? threads("share-" + job, ThreadRank.LIVE, 1) : pool);
+    }
+
+    private Executor threads(String job, ThreadRank rank, int count) {
         ExecutorService pool = rank.pool(
-                perPool,
+                count,
                 Thread.ofPlatform().daemon().name(name + "-" + job + "-", 1).factory());
         parts.register(pool::shutdown);
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        return new FairExecutor(pool, () -> System.nanoTime() - threads.getCurrentThreadCpuTime());
+        return pool;
     }
 }

@@ -46,6 +46,11 @@ public enum ThreadRank {
         return OF_THREAD.get();
     }
 
+    /** Whether the kernel ranks this process's threads. */
+    public static boolean areLowered() {
+        return lowered;
+    }
+
     /** Whether this thread gives way to reads. */
     public static boolean isLowered() {
         return lowered && (ofThisThread() == LIVE || ofThisThread() == SPARE);

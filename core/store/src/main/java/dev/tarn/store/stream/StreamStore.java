@@ -54,6 +54,7 @@ public final class StreamStore implements AutoCloseable {
     private volatile long completeAt;
 
     private volatile boolean closed;
+    private volatile boolean retired;
     /** The segment to append to. None after opening, since the recovered ones are mapped without room. */
     private @Nullable Segment tail;
 
@@ -266,7 +267,8 @@ public final class StreamStore implements AutoCloseable {
     public boolean needsCompaction() {
         synchronized (table) {
             long trim = stored.trim();
-            return !closed && (table.needsPurge(trim) || !compactor.choose(trim).isEmpty() || compactor.hasChores());
+            return !isClosed()
+                    && (table.needsPurge(trim) || !compactor.choose(trim).isEmpty() || compactor.hasChores());
         }
     }
 
@@ -342,6 +344,11 @@ public final class StreamStore implements AutoCloseable {
     /** What compaction has written since the store was opened. */
     public long compactedBytes() {
         return compactor.writtenBytes();
+    }
+
+    /** Has it count as closed from now on, without waiting for anything. It must still be closed. */
+    public void retire() {
+        retired = true;
     }
 
     /** Waits for a running compaction step. Look-ups that are under way end as CLOSED, those of its snapshots too. */
@@ -443,8 +450,8 @@ public final class StreamStore implements AutoCloseable {
         return segment;
     }
 
-    private boolean isClosed() {
-        return closed || (original != null && original.closed);
+    public boolean isClosed() {
+        return closed || retired || (original != null && original.isClosed());
     }
 
     private void checkOpen() {

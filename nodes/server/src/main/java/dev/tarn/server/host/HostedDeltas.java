@@ -3,19 +3,23 @@ package dev.tarn.server.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.MapMaker;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replication.StreamWriter;
 import dev.tarn.server.rows.Layers;
 import dev.tarn.server.rows.Layers.Beneath;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
+import dev.tarn.server.work.WorkOrder;
 import dev.tarn.store.base.Base;
 import dev.tarn.store.stream.StreamStore;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +50,9 @@ public final class HostedDeltas {
     private static final long RETRY_MS = 1_000;
 
     private final HostedReplica replica;
+    private final Replica view;
     private final StreamStore stream;
+    private final WorkOrder order;
     private final StreamWriter writer;
     private final Activity activity;
     private final Resources resources;
@@ -61,6 +68,13 @@ public final class HostedDeltas {
     private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
 
     private volatile ImmutableMap<Long, DeltaStore> ready = ImmutableMap.of();
+    /** Open stores that the loop has had detached. None is ever ready again, and the next step closes them. */
+    private final Set<DeltaStore> retired =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+    /** Its place among the stores that gain on their streams, from its first such step until a store is attached. */
+    private @Nullable Executor claim;
+
     /** The jobs' own, as is the next. */
     private Optional<Set<Long>> sweptFor = Optional.empty();
     /** By the last step. It is charged before the next, so that a full disk stops no store that has little to fold. */
@@ -84,9 +98,11 @@ public final class HostedDeltas {
      */
     public record Goal(ImmutableMap<Long, Beneath> wanted, Set<Long> kept) {}
 
-    HostedDeltas(HostedReplica replica, StreamStore stream, StreamWriter writer, Activity activity) {
+    HostedDeltas(HostedReplica replica, Replica view, StreamWriter writer, Activity activity) {
         this.replica = replica;
-        this.stream = stream;
+        this.view = view;
+        stream = view.stream();
+        order = replica.owner().order();
         this.writer = writer;
         this.activity = activity;
         resources = replica.host().resources();
@@ -98,12 +114,34 @@ public final class HostedDeltas {
             // All replicas move to a rewrite at once, so none may stop serving for it.
             open.forEach((pushId, deltas) ->
                     Optional.ofNullable(next.wanted().get(pushId)).ifPresent(deltas::moveTo));
+            detachUnwanted();
             work();
         }
     }
 
+    /** The stream would otherwise be folded into them until a spare thread gets to it. */
+    private void detachUnwanted() {
+        ready.forEach((pushId, deltas) -> {
+            if (view.caughtUp() && !isWanted(pushId, deltas, goal) && retired.add(deltas)) {
+                // Next turn, when reads no longer get its version.
+                activity.after(
+                        0,
+                        () -> activity.when(
+                                activity.run(order.besideStream(true), () -> writer.detach(deltas)),
+                                _ -> {},
+                                activity::crash));
+            }
+        });
+    }
+
+    private boolean isWanted(long pushId, DeltaStore deltas, Goal by) {
+        return !retired.contains(deltas)
+                && deltas.layers().beneath().equals(by.wanted().get(pushId));
+    }
+
     public Optional<Layers> ready(long pushId) {
         return Optional.ofNullable(ready.get(pushId))
+                .filter(deltas -> !retired.contains(deltas))
                 .map(DeltaStore::layers)
                 .filter(layers -> layers.beneath().equals(goal.wanted().get(pushId)));
     }
@@ -144,7 +182,11 @@ public final class HostedDeltas {
                 nextJob(aim),
                 stepped -> {
                     working = false;
-                    if (stepped || !aim.equals(goal)) {
+                    if (!ready.equals(readyBefore)) {
+                        claim = null;
+                        detachUnwanted();
+                    }
+                    if (stepped || !aim.equals(goal) || open.values().stream().anyMatch(retired::contains)) {
                         work();
                     }
                     if (!ready.equals(readyBefore)) {
@@ -158,27 +200,19 @@ public final class HostedDeltas {
                 }));
     }
 
-    /** The stream waits while a store is attached, so that must not be left to a thread of low priority. */
     private CompletableFuture<Boolean> nextJob(Goal aim) {
         for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
             DeltaStore deltas = open.get(wanted.getKey());
             if (deltas != null
                     && !ready.containsKey(wanted.getKey())
-                    && deltas.layers().beneath().equals(wanted.getValue())
+                    && isWanted(wanted.getKey(), deltas, aim)
                     && deltas.isCloseBehind()) {
-                return replica.jobs().change(activity, resources.live().work(), () -> {
-                    if (writer.attach(deltas)) {
-                        ready = with(ready, wanted.getKey(), deltas);
-                    }
-                    return true;
-                });
+                return attach(wanted.getKey(), deltas);
             }
         }
         Arrears due = arrears;
-        if (due != null
-                && due.remain()
-                && due.deltas().layers().beneath().equals(aim.wanted().get(due.pushId()))) {
-            return replica.jobs().change(activity, resources.live().work(), () -> {
+        if (due != null && view.caughtUp() && due.remain() && isWanted(due.pushId(), due.deltas(), aim)) {
+            return replica.jobs().change(activity, gaining(), () -> {
                 build(due.pushId(), due.deltas().layers().beneath(), replica.dataset());
                 return true;
             });
@@ -186,6 +220,22 @@ public final class HostedDeltas {
         arrears = null;
         long askedAt = stream.state().position();
         return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset(), askedAt));
+    }
+
+    /** The stream waits meanwhile, so once that is live, a spare thread must not do it. */
+    private CompletableFuture<Boolean> attach(long pushId, DeltaStore deltas) {
+        boolean live = view.caughtUp();
+        return replica.jobs().change(activity, live && order.isBehind() ? gaining() : order.besideStream(live), () -> {
+            if (live == view.caughtUp() && writer.attach(deltas)) {
+                ready = with(ready, pushId, deltas);
+            }
+            return true;
+        });
+    }
+
+    private Executor gaining() {
+        claim = claim == null ? order.claimToGain() : claim;
+        return claim;
     }
 
     private static long backlog(DeltaStore deltas) {
@@ -199,9 +249,7 @@ public final class HostedDeltas {
      */
     private boolean step(Goal aim, Dataset dataset, long askedAt) {
         open.forEach((pushId, deltas) -> {
-            Beneath beneath = deltas.layers().beneath();
-            if (!beneath.equals(aim.wanted().get(pushId))
-                    && !beneath.equals(goal.wanted().get(pushId))) {
+            if (!isWanted(pushId, deltas, aim) && !isWanted(pushId, deltas, goal)) {
                 ready = without(ready, pushId);
                 open = without(open, pushId);
                 LiveSteps.run(() -> writer.detach(deltas));

@@ -39,7 +39,7 @@ public final class HostedStream {
                 view.stream(),
                 replica::dataset,
                 replica.host().resources().sizes().liveChunk());
-        deltas = new HostedDeltas(replica, view.stream(), writer, activity);
+        deltas = new HostedDeltas(replica, view, writer, activity);
         prefixes = new PrefixKeeper(replica, view, activity);
     }
 
@@ -132,11 +132,10 @@ public final class HostedStream {
             trim(replica);
         };
         replicating.when(
-                replica.jobs()
-                        .change(replicating, replica.host().resources().live().work(), () -> {
-                            writer.trim(mark);
-                            return true;
-                        }),
+                replica.jobs().change(replicating, replica.owner().order().besideStream(view.caughtUp()), () -> {
+                    writer.trim(mark);
+                    return true;
+                }),
                 done -> again.run(),
                 failure -> replicating.after(LogReader.HEARTBEAT_MS, again));
     }

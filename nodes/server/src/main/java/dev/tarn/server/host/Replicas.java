@@ -22,6 +22,7 @@ import dev.tarn.server.space.Sweeper;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.JobBatches;
 import dev.tarn.server.work.Resources;
+import dev.tarn.server.work.WorkOrder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +58,7 @@ public final class Replicas {
     private final ReplyArrays replyArrays;
     private final DonorSpeeds donorSpeeds;
     private final SlowDonors slowDonors;
+    private final WorkOrder order;
     private final JobBatches liveJobs;
     private final LeaderLinks leaderLinks;
     private final RecentChunks recentChunks;
@@ -77,7 +79,6 @@ public final class Replicas {
     private long servingAtChanges = -1;
     private long unnotedBytes;
     private long nextNoteMs = Long.MIN_VALUE;
-    private boolean holdsStreamUp;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -91,11 +92,12 @@ public final class Replicas {
         donorSpeeds = new DonorSpeeds(resources.loop());
         slowDonors =
                 new SlowDonors(resources.loop(), activity, resources.sizes().bulkChunk());
+        order = new WorkOrder(resources);
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
         leaderLinks = new LeaderLinks(
                 resources.loop(),
                 resources.live().transport(),
-                () -> holdsStreamUp || host.logEnds().stalls());
+                () -> order.isBehind() || host.logEnds().stalls());
         recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
         sweeper = new Sweeper(
                 host,
@@ -394,16 +396,16 @@ public final class Replicas {
 
     /** Call it about twice a second. */
     public void judgeStreams() {
-        holdsStreamUp = hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
+        boolean behind = hosted.values().stream().anyMatch(HostedReplica::isHeldUp);
+        order.judge(behind, behind && prolongsOutage());
     }
 
-    /** Whether this server was last judged too slow for some replica's live stream. A source that is late doesn't count. */
-    public boolean holdsStreamUp() {
-        return holdsStreamUp;
+    public WorkOrder order() {
+        return order;
     }
 
     /** Whether a partition that it leads doesn't serve yet. A controller gives the lead to one that serves, if there is any. */
-    public boolean prolongsOutage() {
+    private boolean prolongsOutage() {
         return hosted.values().stream()
                 .anyMatch(replica -> !replica.servesCurrentVersion()
                         && !replica.halted()

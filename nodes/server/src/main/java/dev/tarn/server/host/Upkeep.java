@@ -143,7 +143,7 @@ final class Upkeep {
                 bytes += stream.diskBytes();
                 stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
                     // A version's deltas are closed when it is retired.
-                    StreamChunk chunk = streamStores(replica).contains(stream) ? stream.readChunk(cursor, most) : null;
+                    StreamChunk chunk = stream.isClosed() ? null : stream.readChunk(cursor, most);
                     return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
                 }));
             }

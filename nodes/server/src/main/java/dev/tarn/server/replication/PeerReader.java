@@ -253,7 +253,7 @@ public final class PeerReader {
      * more CPU than a leader's chunks, so a server that is short of it puts up with more from a leader that still moves.
      */
     private boolean isStale(StreamReply leader) {
-        boolean patient = replica.owner().holdsStreamUp() && host.nowMs() - peerMovedMs <= Timing.STALE_MS;
+        boolean patient = replica.owner().order().isBehind() && host.nowMs() - peerMovedMs <= Timing.STALE_MS;
         return !leader.hasFreshMs() || -leader.getFreshMs() > (patient ? Timing.FAR_BEHIND_MS : Timing.STALE_MS);
     }
 

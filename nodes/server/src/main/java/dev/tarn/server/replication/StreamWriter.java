@@ -169,7 +169,9 @@ public final class StreamWriter {
         return false;
     }
 
+    /** A read that has already taken the deltas fails, since it could see a later position without its fold. */
     public synchronized void detach(DeltaStore derived) {
+        derived.store().retire();
         deltas.remove(derived);
     }
 

@@ -1,30 +1,43 @@
 package dev.tarn.server.work;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 
-/** A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. */
+/**
+ * A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. While its threads get no CPU,
+ * a stand-in runs its jobs for the share of the time that the {@link WorkOrder} grants.
+ */
 public final class FairExecutor implements Executor {
     /** No dataset has this id. The server's own jobs take their turns under it. */
     private static final long SERVER = 0;
 
-    /** While it gives way, a thread rests so many times as long as its last job waited for a core or the disk. */
-    private static final int REST_PER_WAIT = 7;
+    private static final long TURN_NANOS = 12_000_000;
 
-    private static final long LONGEST_REST_NANOS = 3_000_000_000L;
-    private static final long REST_STEP_NANOS = 50_000_000;
+    /** Threads that get less of a core than this, together, are starved. */
+    private static final double STARVED_SHARE = 0.05;
+
+    /** One job often leads to the next, so the stand-in stays for so many turns after its last. */
+    private static final int IDLE_TURNS = 20;
 
     private final Executor pool;
-    private final LongSupplier idleNanos;
+    private final int size;
+    private final Executor standIn;
     private final FairQueue<Runnable> waiting = new FairQueue<>();
     private final HungJobs hung = new HungJobs();
-    private volatile boolean givingWay;
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean standsIn = new AtomicBoolean();
+    private volatile boolean onlyShare;
 
-    /** @param idleNanos a clock that runs while the calling thread doesn't */
-    public FairExecutor(Executor pool, LongSupplier idleNanos) {
-        this.idleNanos = idleNanos;
+    /** @param standIn one thread of the live rank */
+    public FairExecutor(Executor pool, int size, Executor standIn) {
         this.pool = pool;
+        this.size = size;
+        this.standIn = standIn;
     }
 
     /** A dataset's way into an executor. One that isn't fair, such as a simulation's, keeps its own order. */
@@ -32,13 +45,23 @@ public final class FairExecutor implements Executor {
         return executor instanceof FairExecutor fair ? job -> fair.execute(datasetId, job) : executor;
     }
 
+    static int threadsOf(Executor executor) {
+        return executor instanceof FairExecutor fair ? fair.size : 1;
+    }
+
     /**
-     * Has a pool leave most of a full machine to other threads, whether or not the kernel ranks them. Jobs that wait for nothing
-     * take nothing from anyone, and go on as before. See journal/rebuilds.md.
+     * Sees that a pool's waiting jobs get their share. Call it from one thread, about twice a second.
+     *
+     * @param onlyShare whether the pool's own threads should take no more jobs
      */
-    public static void giveWay(Executor executor, boolean giveWay) {
+    public static void keepShare(Executor executor, boolean onlyShare) {
         if (executor instanceof FairExecutor fair) {
-            fair.givingWay = giveWay;
+            boolean resumes = fair.onlyShare && !onlyShare;
+            fair.onlyShare = onlyShare;
+            for (int left = resumes ? fair.waiting.size() : 0; left > 0; left--) {
+                fair.pool.execute(fair::runNext);
+            }
+            fair.callStandIn();
         }
     }
 
@@ -54,21 +77,61 @@ public final class FairExecutor implements Executor {
 
     private void execute(long datasetId, Runnable job) {
         waiting.add(datasetId, job);
-        pool.execute(() -> {
-            if (givingWay) {
-                runAndRest(waiting.remove());
-            } else {
-                hung.run(waiting.remove());
-            }
-        });
+        pool.execute(this::runNext);
     }
 
-    private void runAndRest(Runnable job) {
-        long idleBefore = idleNanos.getAsLong();
-        hung.run(job);
-        long restNanos = Math.min(REST_PER_WAIT * (idleNanos.getAsLong() - idleBefore), LONGEST_REST_NANOS);
-        for (; restNanos > 0 && givingWay; restNanos -= REST_STEP_NANOS) {
-            LockSupport.parkNanos(Math.min(restNanos, REST_STEP_NANOS));
+    private void runNext() {
+        if (onlyShare) {
+            callStandIn();
+        } else {
+            threads.add(Thread.currentThread());
+            var _ = runOne();
         }
+    }
+
+    private boolean runOne() {
+        Runnable job = waiting.poll();
+        if (job != null) {
+            hung.run(job);
+        }
+        return job != null;
+    }
+
+    private void callStandIn() {
+        if (!waiting.isEmpty() && standsIn.compareAndSet(false, true)) {
+            standIn.execute(() -> {
+                try {
+                    takeTurns();
+                } finally {
+                    standsIn.set(false);
+                }
+                if (onlyShare) {
+                    callStandIn();
+                }
+            });
+        }
+    }
+
+    private void takeTurns() {
+        long workedNanos = 0;
+        for (int idleTurns = 0; idleTurns < IDLE_TURNS; idleTurns++) {
+            long restNanos = WorkOrder.restNanos(Math.max(workedNanos, TURN_NANOS));
+            long cpuBeforeNanos = cpuNanos();
+            LockSupport.parkNanos(restNanos);
+            boolean due = onlyShare || cpuNanos() - cpuBeforeNanos < STARVED_SHARE * restNanos;
+            long startNanos = System.nanoTime();
+            workedNanos = 0;
+            while (due && workedNanos < TURN_NANOS && runOne()) {
+                workedNanos = System.nanoTime() - startNanos;
+                idleTurns = 0;
+            }
+        }
+    }
+
+    private long cpuNanos() {
+        ThreadMXBean jvm = ManagementFactory.getThreadMXBean();
+        return threads.stream()
+                .mapToLong(thread -> jvm.getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A queue in which datasets take turns, however much each has waiting. Thread-safe. */
 final class FairQueue<T> {
@@ -22,6 +23,14 @@ final class FairQueue<T> {
             queues.put(turn.getKey(), turn.getValue());
         }
         return item;
+    }
+
+    synchronized @Nullable T poll() {
+        return queues.isEmpty() ? null : remove();
+    }
+
+    synchronized int size() {
+        return queues.values().stream().mapToInt(Deque::size).sum();
     }
 
     synchronized void remove(long datasetId, T item) {
