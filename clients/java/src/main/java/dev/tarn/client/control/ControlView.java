@@ -32,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The client's copy of the control state. It comes from servers, so that reads need neither controllers nor the log. */
@@ -44,6 +45,7 @@ public final class ControlView {
     private static final int SYNC_SOURCES = 3;
 
     public final StateFollower follower;
+    public final HeardSchemas heardSchemas;
 
     private final ClusterConfig cluster;
     private final String region;
@@ -87,6 +89,12 @@ public final class ControlView {
         this.lifetime = lifetime;
         this.salt = salt;
         follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY).preferringDatasets();
+        heardSchemas = new HeardSchemas(
+                loop,
+                follower,
+                cluster.nodes(Role.CONTROLLER).stream().map(NodeConfig::address).collect(Collectors.toSet()),
+                this::sources);
+        follower.beforeUpdate(heardSchemas::beforeUpdate);
         otherRegions = new OtherRegions(
                 loop, follower, regionsFromOurs().stream().skip(1).toList(), this::servers);
     }

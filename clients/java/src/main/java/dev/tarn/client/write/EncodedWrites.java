@@ -50,6 +50,7 @@ final class EncodedWrites {
 
     private final boolean hasIds;
     private int format = 1;
+    private int newestSchemaId;
     private boolean ofFeeds = true;
     private @Nullable Long earliestEventMs;
 
@@ -178,6 +179,11 @@ final class EncodedWrites {
         return format;
     }
 
+    /** The highest that any names, or 0. Joined writes don't say. */
+    int newestSchemaId() {
+        return newestSchemaId;
+    }
+
     Optional<Long> earliestEventMs() {
         return Optional.ofNullable(earliestEventMs);
     }
@@ -205,6 +211,7 @@ final class EncodedWrites {
         checkOrder(record, codec);
         StreamRecord sent = StreamRecords.withNewestTies(record, codec);
         OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
+        newestSchemaId = Math.max(newestSchemaId, schemaId.orElse(0));
         return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt(), codec) : sent;
     }
 

@@ -223,14 +223,18 @@ public final class Writer {
                 ? completedFuture(writes)
                 : synced.thenCompose(done -> register(
                                 States.requireDataset(control.state(), request.name(), 0), request, deadlineMs))
-                        .thenApply(dataset -> encode(request, dataset));
+                        .thenApply(dataset -> encode(request, dataset, dataset))
+                        .thenCompose(batch -> lifetime.bound(
+                                        control.heardSchemas.await(batch.dataset, batch.newestSchemaId(), deadlineMs))
+                                .thenApply(heard -> batch));
         return encoded.thenCompose(batch -> openStream(batch, deadlineMs));
     }
 
-    private EncodedWrites encode(Request request, Dataset dataset) {
+    /** @param schemas a state of the dataset whose newest schema the writes should take */
+    private EncodedWrites encode(Request request, Dataset dataset, Dataset schemas) {
         UnaryOperator<StreamRecord> packer =
                 compresses ? packers.get(Math.floorMod(dataset.getId(), PACKERS))::pack : UnaryOperator.identity();
-        EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(dataset), packer);
+        EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(schemas), packer);
         if (request.session() != null) {
             request.session().bind(dataset);
             handover.offerHorizon(request.session(), dataset);
@@ -239,8 +243,13 @@ public final class Writer {
     }
 
     private @Nullable EncodedWrites tryEncode(Request request, @Nullable Dataset dataset) {
+        if (dataset == null) {
+            return null;
+        }
         try {
-            return dataset == null ? null : encode(request, dataset);
+            Dataset heard = control.heardSchemas.of(dataset);
+            EncodedWrites writes = encode(request, dataset, heard);
+            return writes.newestSchemaId() <= heard.getSchemasCount() ? writes : null;
         } catch (RuntimeException mayFitANewerState) {
             return null;
         }

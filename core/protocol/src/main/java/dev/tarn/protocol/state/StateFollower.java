@@ -66,6 +66,7 @@ public final class StateFollower implements AutoCloseable {
     private volatile boolean closed;
     private boolean prefersDatasets;
     private BiConsumer<Long, Long> onLogTime = (logMs, withinMs) -> {};
+    private BiConsumer<String, StateUpdate> beforeUpdate = (source, update) -> {};
     private Runnable onFresher = () -> {};
     private volatile @Nullable TarnException lastFailure;
     private @Nullable String source;
@@ -108,6 +109,11 @@ public final class StateFollower implements AutoCloseable {
     /** Before the start. It hears the time that the log's clock has shown, and how long ago that was at most. */
     public void onLogTime(BiConsumer<Long, Long> listener) {
         onLogTime = listener;
+    }
+
+    /** Before the start. It sees each source's answer on the loop, before the state has it. */
+    public void beforeUpdate(BiConsumer<String, StateUpdate> listener) {
+        beforeUpdate = listener;
     }
 
     /** Before the start. It runs on the loop after each answer that may have moved the {@link #freshness} on. */
@@ -348,7 +354,8 @@ public final class StateFollower implements AutoCloseable {
                             if (OldPrograms.isOne(reply.getStateUpdate().getPosition())) {
                                 throw OldPrograms.oldNode("The node at " + address);
                             }
-                            return wanted.test(reply.getStateUpdate()) && apply(reply.getStateUpdate(), sentMs);
+                            return wanted.test(reply.getStateUpdate())
+                                    && apply(address, reply.getStateUpdate(), sentMs);
                         },
                         loop)
                 .whenComplete((fresh, failure) -> {
@@ -395,8 +402,9 @@ public final class StateFollower implements AutoCloseable {
         }
     }
 
-    private boolean apply(StateUpdate update, long sentMs) {
+    private boolean apply(String address, StateUpdate update, long sentMs) {
         relay.checkLineage(update.getPosition());
+        beforeUpdate.accept(address, update);
         if (update.hasLogMs()) {
             onLogTime.accept(update.getLogMs(), loop.nowMs() - sentMs);
         }
