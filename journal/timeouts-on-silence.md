@@ -14,6 +14,24 @@ I built only the chosen options. The others lost by reasoning.
 
 A server's poll of its leader keeps its fixed time. That follower has the log to turn to, and a leader that trickles would keep it stale.
 
+## A slow donor
+
+Timing out on silence kept a copy with a peer that trickles ([H2071](bugs/H2071-rebuild-stays-with-a-trickling-donor.md)). I built only the last option.
+
+| Option | Verdict |
+|---|---|
+| A longest time for a step, or a lowest rate | It brings H1926 back on the server's own slow link |
+| Send every slow step to a second peer, and take the first reply | It doubles the bytes on a link that is full |
+| Leave the peer if one such trial arrives first | A trial has an empty queue, and so always beats the 48th chunk in another |
+| **Compare the trial's rate with all that the slow peer has given meanwhile** | Chosen. Two connections on one full link get about the same, so a factor of four blames the peer |
+
+The verdict is the server's and not one copy's, or each of its bases would have to find out anew.
+
+## Busy donors
+
+A copy passes over a peer that has refused it for 30 s, since that peer's disk may hang. But in a mass rebuild all donors refuse, and such a copy then read the log without a turn, and unpaced.
+The lead came from reading, and `RebuildTest.aRebuildThatEveryPeerRefusesReadsTheLogOnlyInItsTurn` showed it. It now needs a `LogTurn`, and otherwise tries its peers again after their pause. It was not run on real processes.
+
 ## To and from the log
 
 | Option | Verdict |

@@ -92,7 +92,10 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     private Executor pool(String job, ThreadRank rank) {
         Executor pool = threads(job, rank, perPool);
         return new FairExecutor(
-                pool, perPool, rank == ThreadRank.SPARE ? threads("share-" + job, ThreadRank.LIVE, 1) : pool);
+                pool,
+                perPool,
+                rank == ThreadRank.SPARE ? threads("share-" + job, ThreadRank.LIVE, 1) : pool,
+                System::nanoTime);
     }
 
     private Executor threads(String job, ThreadRank rank, int count) {

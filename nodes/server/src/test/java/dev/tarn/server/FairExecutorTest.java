@@ -18,17 +18,21 @@ class FairExecutorTest {
 
     @Test
     void aStandInRunsTheJobsOfThreadsThatNeverGetACore() {
-        FairExecutor pool = new FairExecutor(_ -> {}, 2, NEW_THREAD);
+        FairExecutor pool = new FairExecutor(_ -> {}, 2, NEW_THREAD, System::nanoTime);
         CompletableFuture<String> job = CompletableFuture.supplyAsync(() -> "done", pool);
 
-        FairExecutor.keepShare(pool, false);
+        for (int look = 0; look < 3; look++) {
+            assertThat(job).isNotDone();
+            FairExecutor.keepShare(pool, false);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
 
         assertThat(job).succeedsWithin(PATIENCE);
     }
 
     @Test
     void aPoolThatHasOnlyItsShareRestsForSeveralTimesWhatItsJobTook() {
-        FairExecutor pool = new FairExecutor(NEW_THREAD, 2, NEW_THREAD);
+        FairExecutor pool = new FairExecutor(NEW_THREAD, 2, NEW_THREAD, System::nanoTime);
         FairExecutor.keepShare(pool, true);
 
         CompletableFuture<Long> ended = CompletableFuture.supplyAsync(
@@ -46,7 +50,7 @@ class FairExecutorTest {
     @Test
     void itsOwnThreadsTakeTheWaitingJobsOnceTheyMay() {
         List<Integer> ran = new ArrayList<>();
-        FairExecutor pool = new FairExecutor(Runnable::run, 2, _ -> {});
+        FairExecutor pool = new FairExecutor(Runnable::run, 2, _ -> {}, System::nanoTime);
         FairExecutor.keepShare(pool, true);
         pool.execute(() -> ran.add(1));
         pool.execute(() -> ran.add(2));

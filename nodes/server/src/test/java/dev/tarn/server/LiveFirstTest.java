@@ -7,6 +7,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.server.replication.Timing;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,23 @@ class LiveFirstTest {
         rig.loop.runFor(30_000);
 
         assertThat(w.report().getReplicasList()).allMatch(replica -> replica.getLagMs() < 10_000);
+    }
+
+    /** A live thread would wait for the writer, which a starved spare thread may hold. */
+    @Test
+    void aReplicaThatHasYetToCatchUpTakesNoLiveThread() throws IOException {
+        TestServer c = rig.server("c");
+        c.wipe();
+        c.heldBulkWork = new ArrayList<>();
+        c.liveJobs = 0;
+        c.start();
+
+        rig.loop.runFor(5_000);
+
+        assertThat(c.report().getReplicasList()).isNotEmpty().noneMatch(ReplicaReport::getServing);
+        assertThat(c.liveJobs).isZero();
+        c.releaseBulkWork();
+        rig.awaitServing("c");
     }
 
     @Test

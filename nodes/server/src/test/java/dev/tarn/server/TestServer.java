@@ -63,6 +63,7 @@ final class TestServer implements Transport {
 
     int chunksOfBasesSent;
     int pollsReceived;
+    int liveJobs;
     int probesReceived;
     boolean paused;
     boolean cutOff;
@@ -119,7 +120,10 @@ final class TestServer implements Transport {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
         Loop spare = rig.loop.pausable(() -> paused || slowWorkHeld);
-        Resources.Lane lane = new Resources.Lane(this, job -> loop.schedule(Math.max(1, liveWorkWaitMs), job));
+        Resources.Lane lane = new Resources.Lane(this, job -> {
+            liveJobs++;
+            loop.schedule(Math.max(1, liveWorkWaitMs), job);
+        });
         Resources resources = new Resources(
                 loop,
                 log,

@@ -92,7 +92,8 @@ public final class Replicas {
         donorSpeeds = new DonorSpeeds(resources.loop());
         slowDonors =
                 new SlowDonors(resources.loop(), activity, resources.sizes().bulkChunk());
-        order = new WorkOrder(resources);
+        order = new WorkOrder(
+                resources.loop(), resources.live().work(), resources.bulk().work(), resources.slowWork());
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
         leaderLinks = new LeaderLinks(
                 resources.loop(),

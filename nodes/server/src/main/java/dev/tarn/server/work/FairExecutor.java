@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. While its threads get no CPU,
@@ -19,7 +20,10 @@ public final class FairExecutor implements Executor {
     private static final long TURN_NANOS = 12_000_000;
 
     /** Threads that get less of a core than this, together, are starved. */
-    private static final double STARVED_SHARE = 0.05;
+    private static final double STARVED_SHARE = 0.03;
+
+    /** A stand-in delays reads more than a spare thread does, so a burst of those must not call it. */
+    private static final int STARVED_LOOKS = 3;
 
     /** One job often leads to the next, so the stand-in stays for so many turns after its last. */
     private static final int IDLE_TURNS = 20;
@@ -27,14 +31,22 @@ public final class FairExecutor implements Executor {
     private final Executor pool;
     private final int size;
     private final Executor standIn;
+    private final LongSupplier clockNanos;
     private final FairQueue<Runnable> waiting = new FairQueue<>();
     private final HungJobs hung = new HungJobs();
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean standsIn = new AtomicBoolean();
     private volatile boolean onlyShare;
 
+    /** Only the looks touch these. */
+    private int starvedLooks;
+
+    private long lookedNanos;
+    private long cpuAtLookNanos;
+
     /** @param standIn one thread of the live rank */
-    public FairExecutor(Executor pool, int size, Executor standIn) {
+    public FairExecutor(Executor pool, int size, Executor standIn, LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         this.pool = pool;
         this.size = size;
         this.standIn = standIn;
@@ -61,7 +73,9 @@ public final class FairExecutor implements Executor {
             for (int left = resumes ? fair.waiting.size() : 0; left > 0; left--) {
                 fair.pool.execute(fair::runNext);
             }
-            fair.callStandIn();
+            if (fair.hasStarved() || onlyShare) {
+                fair.callStandIn();
+            }
         }
     }
 
@@ -97,6 +111,19 @@ public final class FairExecutor implements Executor {
         return job != null;
     }
 
+    private boolean hasStarved() {
+        if (waiting.isEmpty()) {
+            starvedLooks = 0;
+            return false;
+        }
+        long nowNanos = clockNanos.getAsLong();
+        long cpuNanos = cpuNanos();
+        starvedLooks = cpuNanos - cpuAtLookNanos < STARVED_SHARE * (nowNanos - lookedNanos) ? starvedLooks + 1 : 1;
+        lookedNanos = nowNanos;
+        cpuAtLookNanos = cpuNanos;
+        return starvedLooks >= STARVED_LOOKS;
+    }
+
     private void callStandIn() {
         if (!waiting.isEmpty() && standsIn.compareAndSet(false, true)) {
             standIn.execute(() -> {
@@ -119,10 +146,10 @@ public final class FairExecutor implements Executor {
             long cpuBeforeNanos = cpuNanos();
             LockSupport.parkNanos(restNanos);
             boolean due = onlyShare || cpuNanos() - cpuBeforeNanos < STARVED_SHARE * restNanos;
-            long startNanos = System.nanoTime();
+            long startNanos = clockNanos.getAsLong();
             workedNanos = 0;
             while (due && workedNanos < TURN_NANOS && runOne()) {
-                workedNanos = System.nanoTime() - startNanos;
+                workedNanos = clockNanos.getAsLong() - startNanos;
                 idleTurns = 0;
             }
         }

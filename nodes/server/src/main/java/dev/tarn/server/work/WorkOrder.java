@@ -2,9 +2,10 @@ package dev.tarn.server.work;
 
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -29,23 +30,28 @@ public final class WorkOrder {
     /** A job that took longer has mostly waited for the disk. */
     private static final long LONGEST_REST_NANOS = 4_000_000_000L;
 
-    private final Resources resources;
     private final Loop loop;
+    private final Executor live;
+    private final Executor bulk;
+    private final Executor slow;
     private final int lanes;
 
-    /** The oldest claim goes first, since a share that is spread over many may let none of them gain. */
-    private final Queue<Gain> gains = new PriorityQueue<>(Comparator.comparingLong(Gain::claim));
+    /** As they came. */
+    private final List<Gain> gains = new ArrayList<>();
 
+    private boolean oldestClaimsTurn;
     private long lastClaim;
     private int busyLanes;
     private boolean behind;
 
     private record Gain(long claim, Runnable job) {}
 
-    public WorkOrder(Resources resources) {
-        this.resources = resources;
-        loop = resources.loop();
-        lanes = Math.max(1, FairExecutor.threadsOf(resources.live().work()) / 2);
+    public WorkOrder(Loop loop, Executor live, Executor bulk, Executor slow) {
+        this.loop = loop;
+        this.live = live;
+        this.slow = slow;
+        this.bulk = bulk;
+        lanes = Math.max(1, FairExecutor.threadsOf(live) / 2);
     }
 
     static long restNanos(long workedNanos) {
@@ -61,8 +67,8 @@ public final class WorkOrder {
     public void judge(boolean isBehind, boolean prolongsOutage) {
         behind = isBehind;
         boolean onlyShare = behind && !prolongsOutage && !ThreadRank.areLowered();
-        FairExecutor.keepShare(resources.bulk().work(), onlyShare);
-        FairExecutor.keepShare(resources.slowWork(), onlyShare);
+        FairExecutor.keepShare(bulk, onlyShare);
+        FairExecutor.keepShare(slow, onlyShare);
         startGains();
     }
 
@@ -75,7 +81,7 @@ public final class WorkOrder {
      * them for minutes.
      */
     public Executor besideStream(boolean caughtUp) {
-        return caughtUp ? resources.live().work() : resources.slowWork();
+        return caughtUp ? live : slow;
     }
 
     /** For the steps by which one store gains on its stream, until it has caught up. */
@@ -89,9 +95,9 @@ public final class WorkOrder {
 
     private void startGains() {
         while (!gains.isEmpty() && busyLanes < (behind ? 1 : lanes)) {
-            Runnable job = gains.remove().job();
+            Runnable job = takeGain().job();
             busyLanes++;
-            resources.live().work().execute(() -> {
+            live.execute(() -> {
                 long startNanos = loop.nowNanos();
                 try {
                     job.run();
@@ -101,6 +107,14 @@ public final class WorkOrder {
                 }
             });
         }
+    }
+
+    /** The oldest claim gets every other turn. A share that is spread evenly may let none gain, and one that can't must not stop the rest. */
+    private Gain takeGain() {
+        oldestClaimsTurn = !oldestClaimsTurn;
+        Gain next = oldestClaimsTurn ? Collections.min(gains, Comparator.comparingLong(Gain::claim)) : gains.getFirst();
+        gains.remove(next);
+        return next;
     }
 
     /** Even without a rest it lets the loop run first, so that the same store can ask for its next step. */
