@@ -35,14 +35,14 @@ public final class Handshakes {
         System.exit(0);
     }
 
-    /** A client calls 300 servers, whose certificates it has never seen. Then further clients in the process do. */
+    /** A client calls 300 servers, whose certificates it has never seen. Then further users do, and the last of them does it again. */
     static void tarn(ClusterConfig cluster) throws Exception {
         List<RpcServer> servers = new ArrayList<>();
         for (int i = 0; i < PEERS; i++) servers.add(RpcServer.start(cluster.asNode("server" + i), HOST, 0, _ -> CompletableFuture.completedFuture(Reply.getDefaultInstance())));
         Call call = Call.newBuilder().setSyncState(SyncState.getDefaultInstance()).build();
         System.out.print("tarn");
         for (int round = 0; round < 10; round++) {
-            try (NettyTransport client = new NettyTransport(cluster.asUser("user" + round), 1)) {
+            try (NettyTransport client = new NettyTransport(cluster.asUser("user" + Math.min(round, 8)), 1)) {
                 // The first connection also loads each server's keys, which a real one does once.
                 if (round == 0) for (int i = 0; i < PEERS; i++) prepare(cluster.asNode("server" + i));
                 time(round, 0, () -> servers.stream().map(server -> client.call(HOST + ":" + server.port(), call, 30_000)).toList().forEach(CompletableFuture::join));
@@ -92,7 +92,7 @@ public final class Handshakes {
         double[] before = cpuMs(otherPid);
         work.run();
         double[] after = cpuMs(otherPid);
-        if (round < 2 || round == 9) System.out.printf(" %s %.2f (%.2f)", round == 0 ? "cold" : round == 1 ? "second" : "tenth", (after[0] - before[0]) / PEERS, (after[1] - before[1]) / PEERS);
+        if (round == 0 || round >= 8) System.out.printf(" %s %.2f (%.2f)", round == 0 ? "cold" : round == 8 ? "ninth" : "tenth", (after[0] - before[0]) / PEERS, (after[1] - before[1]) / PEERS);
     }
 
     /** With and without the compilers. The 300 keyrings' reloading is left out, since a process has one. */

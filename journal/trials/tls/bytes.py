@@ -19,7 +19,7 @@ import uuid
 BUILD = os.environ.get("BUILD", "build")
 JDK = os.environ["JAVA_HOME"] + "/bin/"
 PORT = int(sys.argv[1]) if len(sys.argv) > 1 else 13000
-STEPS = os.environ.get("STEPS", "cold-push 20000 15000 0,push 70000 15000 0,cold-stream 1111 8000 20,stream 1111 8000 15")
+STEPS = os.environ.get("STEPS", "cold-push 20000 15000 0,second-push 70000 15000 0,push 70000 15000 0,cold-stream 1111 8000 20,stream 1111 8000 15")
 REGIONS = ["east", "central", "west"]
 LOGS, SERVERS = [f"{r}-log-1" for r in REGIONS], [f"{r}-server-1" for r in REGIONS]
 CONTROLLERS = [f"{r}-controller-1" for r in REGIONS]
@@ -58,7 +58,7 @@ def run(folder: pathlib.Path, up: dict[str, subprocess.Popen[str]]) -> None:
     path = f"{glob.glob(BUILD + '/lib/tarn-broker-*.jar')[0]}:{BUILD}/lib/*:{BUILD}/lib/lab/*:{folder}"
     source = pathlib.Path(__file__).with_name("ByteLoad.java")
     subprocess.run([JDK + "javac", "-proc:none", "-cp", path, "-d", folder, source], check=True)
-    assert any(tarn("dataset", "create", "s", "--bytes", "--partitions", os.environ.get("PARTITIONS", "48")) for _ in range(10))
+    assert any(tarn("dataset", "create", "s", "--bytes", "--partitions", os.environ.get("PARTITIONS", "240")) for _ in range(10))
     assert tarn("dataset", "create", "p", "--bytes", "--partitions", "24")
     with open(folder / "load.out", "w") as out:
         java = [JDK + "java", f"@{BUILD}/lib/jvm/common.options", "-XX:+UseParallelGC", "-Xmx2g", "-cp", path]
@@ -68,7 +68,7 @@ def run(folder: pathlib.Path, up: dict[str, subprocess.Popen[str]]) -> None:
     assert load.stdin and load.stdout
 
     def profile(command: str, label: str) -> None:
-        for n in [LOGS[0], SERVERS[0]] if os.environ.get("PROFILER") and "cold" not in label else []:
+        for n in [LOGS[0], SERVERS[0]] if os.environ.get("PROFILER") and "-" not in label else []:
             words = f'"{command},event=cpu,interval=1ms,collapsed,file={folder.parent}/{label}-{n}.stacks"'
             subprocess.run([JDK + "jcmd", str(up[n].pid), "JVMTI.agent_load", os.environ["PROFILER"], words], capture_output=True, check=True)
 
@@ -78,7 +78,7 @@ def run(folder: pathlib.Path, up: dict[str, subprocess.Popen[str]]) -> None:
         groups = {"log": [up[n].pid for n in LOGS], "server": [up[n].pid for n in SERVERS], "writer": [load.pid]}
         profile("start", label)
         before = {name: threads(pids) for name, pids in groups.items()}
-        print(step.removeprefix("cold-"), file=load.stdin, flush=True)
+        print(step.split("-")[-1], file=load.stdin, flush=True)
         written, outcome = load.stdout.readline().strip().split(" ", 1)
         print(step, outcome, flush=True)
         assert outcome.endswith(" 0 wrong")
@@ -98,7 +98,7 @@ def run(folder: pathlib.Path, up: dict[str, subprocess.Popen[str]]) -> None:
 def main() -> None:
     for end in signal.SIGTERM, signal.SIGALRM:
         signal.signal(end, lambda *_: sys.exit(2))
-    signal.alarm(200)
+    signal.alarm(280)
     folder = pathlib.Path(tempfile.mkdtemp(prefix="bytes-"))
     up: dict[str, subprocess.Popen[str]] = {}
     try:

@@ -25,8 +25,11 @@ run() {
 run users
 tarn=$(run tarn)
 echo "$tarn"
+# The log node would spend more on looking for 300 servers than on its callers.
+head -n 29 "$TARN_CLUSTER" >"$dir/few" && mv "$dir/few" "$TARN_CLUSTER"
 TARN_JAVA_OPTS="-Xmx1g -XX:-UseDynamicNumberOfCompilerThreads ${LOG_FLAGS:-}" "$build/tarn" log log >"$dir/log.out" 2>&1 &
 log=$!
+disown
 sleep 12
 kafka=$(run kafka "$log") || { tail "$dir/log.out" && exit 1; }
 echo "ms a connection (without compilers): $tarn; $kafka"

@@ -94,7 +94,6 @@ final class RequestAuthorizer implements CallHandler, GetService {
         Identified known = identified;
         if (known == null || !keys.equals(known.keys())) {
             X509Certificate shown = certificate();
-            // A resumed TLS session skips the handshake's check of the dates.
             known = new Identified(
                     keys.holderOf(shown).orElseThrow(() -> refusal(shown, identified != null)), shown, keys);
             identified = known;

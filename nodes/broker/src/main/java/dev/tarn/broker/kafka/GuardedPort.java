@@ -21,6 +21,7 @@ final class GuardedPort {
     private GuardedPort(SocketServer server, int mostConnections, long requestBytes) {
         // At its own limit Kafka accepts nobody. The selectors stay below that, so that peers can always connect.
         server.connectionQuotas().updateBrokerMaxConnections(mostConnections);
+        SparseSample.thinRequestHistograms();
         List<Processor> threads = server.dataPlaneAcceptors().values().stream()
                 .flatMap(acceptor -> CollectionConverters.asJava(acceptor.processors()).stream())
                 .toList();
