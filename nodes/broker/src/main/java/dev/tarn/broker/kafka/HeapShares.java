@@ -7,7 +7,7 @@ package dev.tarn.broker.kafka;
 record HeapShares(long heapBytes) {
     static final HeapShares OWN = new HeapShares(Runtime.getRuntime().maxMemory());
 
-    /** With TLS one holds about 70 KB, and without it about 3 KB. Each may also hold a small request. */
+    /** With TLS one holds up to 100 KB while its caller is slow, and without it about 3 KB. Each may also hold a small request. */
     private static final int HEAP_PER_SECURE_CONNECTION = 256 << 10;
 
     private static final int HEAP_PER_PLAIN_CONNECTION = 64 << 10;
