@@ -89,6 +89,7 @@ final class SteadyProducers {
             withTime.setAccessible(true);
             KafkaProducer<byte[], byte[]> producer = (KafkaProducer<byte[], byte[]>) withTime.newInstance(
                     config, keys, new ByteArraySerializer(), metadata, hook.client(), null, versions, time);
+            BusyQueues.install(producer, config, time);
             hook.serve(producer);
             return producer;
         } catch (ReflectiveOperationException e) {
@@ -112,6 +113,14 @@ final class SteadyProducers {
     static Object read(Field field, Object owner) {
         try {
             return field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw wrongKafka(e);
+        }
+    }
+
+    static void write(Field field, Object owner, Object value) {
+        try {
+            field.set(owner, value);
         } catch (IllegalAccessException e) {
             throw wrongKafka(e);
         }
