@@ -150,6 +150,10 @@ final class FetchLanes {
         }
     }
 
+    static boolean isForStreams(int fetcher) {
+        return kindOf(fetcher) == Kind.STREAMS;
+    }
+
     static boolean isRefilling(int fetcher) {
         return kindOf(fetcher) == Kind.REFILLS;
     }

@@ -24,8 +24,13 @@ public final class Fields {
     }
 
     public static void set(Object owner, String name, @Nullable Object value) {
+        set(owner.getClass(), owner, name, value);
+    }
+
+    /** Of a field that this superclass declares. */
+    static void set(Class<?> declaring, Object owner, String name, @Nullable Object value) {
         try {
-            open(owner.getClass(), name).set(owner, value);
+            open(declaring, name).set(owner, value);
         } catch (ReflectiveOperationException e) {
             throw changed(owner, name, e);
         }

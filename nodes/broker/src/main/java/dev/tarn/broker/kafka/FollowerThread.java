@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import kafka.server.AbstractFetcherThread;
 import kafka.server.FailedPartitions;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
@@ -34,6 +35,9 @@ final class FollowerThread extends ReplicaFetcherThread {
     interface Source extends LeaderEndPoint {
         /** Gives the last fetch, once. */
         Exchange takeExchange();
+
+        /** Where the thread is to keep its partitions. */
+        FollowedPartitions partitions();
     }
 
     private final Source source;
@@ -48,6 +52,7 @@ final class FollowerThread extends ReplicaFetcherThread {
             ReplicaQuota quota,
             Executor threads) {
         super(name, source, manager.config(), failed, manager, quota, "[" + name + "] ");
+        Fields.set(AbstractFetcherThread.class, this, "partitionStates", source.partitions());
         this.source = source;
         this.threads = threads;
         logs = manager.logManager();

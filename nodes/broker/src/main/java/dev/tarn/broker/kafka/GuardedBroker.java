@@ -83,7 +83,8 @@ public final class GuardedBroker extends BrokerServer {
 
     @Override
     public void dataPlaneRequestProcessor_$eq(KafkaApis requests) {
-        FetchSessions sessions = new FetchSessions(requests.fetchManager(), HeapShares.OWN.sessionPartitions());
+        FetchSessions sessions = ((SyncedReplication) replicaManager()).takeOverSessions(requests.fetchManager());
+        Fields.set(requests, "fetchManager", sessions);
         kafkaScheduler()
                 .schedule("tarn-sessions", () -> sessions.trim(Time.SYSTEM.milliseconds()), FORGET_MS, FORGET_MS);
         super.dataPlaneRequestProcessor_$eq(requests);

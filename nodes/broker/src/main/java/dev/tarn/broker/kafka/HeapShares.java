@@ -14,7 +14,7 @@ record HeapShares(long heapBytes) {
     private static final int FEWEST_CONNECTIONS = 128;
 
     private static final int PRODUCER_BYTES = 256;
-    private static final int SESSION_PARTITION_BYTES = 256;
+    private static final int SESSION_PARTITION_BYTES = 512;
 
     int brokerConnections(boolean secure) {
         return connections(heapBytes, secure, DescriptorGuard.FOR_BROKER);

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -7,21 +8,25 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.broker.kafka.FollowerThread.Exchange;
+import dev.tarn.broker.kafka.WaitingFetches.Answer;
 import dev.tarn.broker.kafka.WaitingFetches.Ask;
 import dev.tarn.broker.kafka.WaitingFetches.Fetch;
+import dev.tarn.broker.kafka.WaitingFetches.Scope;
+import dev.tarn.broker.kafka.WaitingFetches.Waiting;
 import dev.tarn.log.KafkaLayout;
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import kafka.cluster.Partition;
 import kafka.server.DelayedFetch;
 import kafka.server.KafkaRequestHandler;
@@ -29,13 +34,12 @@ import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
+import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.FetchSessionHandler;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
@@ -54,6 +58,9 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsDelta;
 import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.server.ActionQueue;
+import org.apache.kafka.server.FetchManager;
+import org.apache.kafka.server.FetchSessions;
+import org.apache.kafka.server.FetchSessions.Visit;
 import org.apache.kafka.server.HostedPartition;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.PartitionFetchState;
@@ -73,6 +80,7 @@ import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
+import org.jspecify.annotations.Nullable;
 import scala.Function1;
 import scala.Option;
 import scala.Tuple2;
@@ -94,6 +102,7 @@ public final class SyncedReplication extends ReplicaManager {
     private final Time time;
     private final WaitingFetches fetches;
     private final SpanBatches spans;
+    private volatile @Nullable FetchSessions sessions;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(
@@ -171,9 +180,6 @@ public final class SyncedReplication extends ReplicaManager {
         createLogs(changes);
         super.applyDelta(delta, image);
         Sets.union(changes.leaders().keySet(), changes.followers().keySet()).forEach(fetches::moved);
-        if (!delta.deletedTopicIds().isEmpty()) {
-            fetches.forgetTopics(topic -> image.topics().getTopic(topic) == null);
-        }
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
 
@@ -275,6 +281,13 @@ public final class SyncedReplication extends ReplicaManager {
                 true);
     }
 
+    /** Before the first request. */
+    FetchSessions takeOverSessions(FetchManager stock) {
+        FetchSessions own = new FetchSessions(stock, fetches, HeapShares.OWN.sessionPartitions());
+        sessions = own;
+        return own;
+    }
+
     @Override
     public void fetchMessages(
             FetchParams params,
@@ -284,11 +297,16 @@ public final class SyncedReplication extends ReplicaManager {
         List<Ask> asks = CollectionConverters.asJava(asked).stream()
                 .map(part -> new Ask(part._1(), part._2()))
                 .toList();
-        Consumer<List<LogReadResult>> answer =
-                reads -> respond.apply(CollectionConverters.asScala(IntStream.range(0, asks.size())
-                        .mapToObj(i -> new Tuple2<>(
-                                asks.get(i).partition(), reads.get(i).toFetchPartitionData(false)))
-                        .toList()));
+        Visit visit = requireNonNull(sessions).takeVisit();
+        Consumer<List<Answer>> answer = answers -> {
+            var parts = CollectionConverters.asScala(answers.stream()
+                    .map(part -> new Tuple2<>(part.partition(), part.read().toFetchPartitionData(false)))
+                    .toList());
+            synchronized (visit.lock()) {
+                respond.apply(parts);
+            }
+        };
+        boolean refused = asks.size() < visit.shown();
         Fetch fetch = new Fetch(
                 new Reader(
                         params.replicaId,
@@ -298,14 +316,17 @@ public final class SyncedReplication extends ReplicaManager {
                 params.isFromFollower(),
                 asks,
                 params.minBytes,
-                params.maxWaitMs,
+                // It lacks the partitions that are settled, so it must not wait.
+                refused && visit.scope() == Scope.BRIEF ? 0 : params.maxWaitMs,
                 (some, again) -> read(params, some, quota, again));
+        Waiting waiting = visit.session().begin(fetch, refused ? Scope.PARTLY_REFUSED : visit.scope(), answer);
         if (!params.isFromFollower()) {
-            fetches.fetch(fetch, answer);
+            waiting.start();
             return;
         }
-        Map<TopicPartition, FetchRequest.PartitionData> positions = HashMap.newHashMap(asks.size());
-        asks.forEach(ask -> positions.put(ask.partition().topicPartition(), ask.from()));
+        Map<TopicPartition, FetchRequest.PartitionData> positions =
+                HashMap.newHashMap(waiting.asks().size());
+        waiting.asks().forEach(ask -> positions.put(ask.partition().topicPartition(), ask.from()));
         // The thread doesn't wait for the disk, since a push's fetches would take all that Kafka has.
         Function1<Runnable, BoxedUnit> handlers = KafkaRequestHandler.wrapAsyncCallback(
                 (_, task) -> {
@@ -317,11 +338,11 @@ public final class SyncedReplication extends ReplicaManager {
                 .thenRunAsync(
                         () -> {
                             rules.confirmations().confirmLed(positions, this::leads);
-                            fetches.fetch(fetch, answer);
+                            waiting.start();
                         },
                         handlers::apply)
                 .exceptionally(failure -> {
-                    answer.accept(Collections.nCopies(asks.size(), new LogReadResult(Errors.forException(failure))));
+                    waiting.fail(Errors.forException(failure));
                     return null;
                 });
     }
@@ -384,16 +405,32 @@ public final class SyncedReplication extends ReplicaManager {
         /** Well within the silence after which a connection is given up. */
         private static final int RESTING_WAIT_MS = 1000;
 
-        /** About ten times what each partition adds to the cost of a fetch, even if it has nothing new. */
+        /** Lets the records of many partitions gather, so that they share a fetch, and a push's share their syncs. */
         private static final long GAP_NANOS_PER_PARTITION = 40_000;
 
         private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+        /** A stream's idle partitions lengthen the gap only up to this, since saves wait for it. */
+        private static final long IDLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+        /** Only limits the harm, should a log ever change behind its fetcher's back. */
+        private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+        private final LeaderConnection sender;
+        private final FollowedPartitions partitions = new FollowedPartitions();
+        private final FollowerSession session = new FollowerSession();
         private final LanedFetchers fetchers;
         private final int number;
 
         private long askedNanos = System.nanoTime();
+        /** Of the partitions that were considered last, those in the fetch. */
         private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+
+        private int named;
+        private long reviewedNanos = System.nanoTime();
+        /** What the next fetch must consider even if Kafka doesn't change it: those left out, behind, or just answered. */
+        private final Set<TopicPartition> unsettled = new LinkedHashSet<>();
+
         private Exchange last = Exchange.NONE;
         /** These ask only now and then, for word of a trim and in case there is room again. */
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
@@ -414,6 +451,7 @@ public final class SyncedReplication extends ReplicaManager {
                     quota,
                     metadataCache()::metadataVersion,
                     brokerEpochSupplier());
+            this.sender = sender;
             this.fetchers = fetchers;
             this.number = number;
         }
@@ -429,37 +467,81 @@ public final class SyncedReplication extends ReplicaManager {
             fetchers.willAsk(number, states.keySet());
             if (fetchers.hasLostPartitions(brokerEndPoint().id(), number)) {
                 // Within one session a leader says only once how far a partition is saved.
-                fetchSessionHandler().handleError(new KafkaException("Partitions have changed their fetchers"));
+                session.end();
             }
-            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
-                    states,
-                    partition ->
-                            outOfRoom.getIfPresent(partition) == null && unconfirmed.getIfPresent(partition) == null));
+            Set<TopicPartition> considered = consider(states.keySet());
+            Map<TopicPartition, PartitionFetchState> ready = new LinkedHashMap<>();
+            for (TopicPartition partition : considered) {
+                PartitionFetchState state = states.get(partition);
+                if (state != null
+                        && outOfRoom.getIfPresent(partition) == null
+                        && unconfirmed.getIfPresent(partition) == null) {
+                    ready.put(partition, state);
+                }
+            }
+            // Kafka's own session never begins, so this describes just the partitions that it is given.
+            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(ready);
             next = built.result().map(ReplicaFetch::partitionData).orElse(Map.of());
-            return built;
+            unsettled.clear();
+            for (TopicPartition partition : considered) {
+                PartitionFetchState state = states.get(partition);
+                if (state != null && (!next.containsKey(partition) || !state.isReplicaInSync())) {
+                    unsettled.add(partition);
+                }
+            }
+            FollowerSession.Changes changes = session.update(considered, next);
+            named = changes.named().size();
+            if (session.positions().isEmpty() && changes.forgotten().isEmpty()) {
+                return new ResultWithPartitions<>(Optional.empty(), built.partitionsWithError());
+            }
+            return new ResultWithPartitions<>(
+                    Optional.of(new ReplicaFetch(session.positions(), request(changes))), built.partitionsWithError());
+        }
+
+        /** The partitions whose place in the fetch may have to change. */
+        private Set<TopicPartition> consider(Set<TopicPartition> all) {
+            Set<TopicPartition> changed = partitions.takeChanged();
+            boolean review = session.startsAnew() || System.nanoTime() - reviewedNanos > REVIEW_NANOS;
+            reviewedNanos = review ? System.nanoTime() : reviewedNanos;
+            Set<TopicPartition> considered = new LinkedHashSet<>(review ? all : unsettled);
+            considered.addAll(changed);
+            return considered;
+        }
+
+        private FetchRequest.Builder request(FollowerSession.Changes changes) {
+            return FetchRequest.Builder.forReplica(
+                            metadataCache().metadataVersion().fetchRequestVersion(),
+                            config().brokerId(),
+                            (Long) brokerEpochSupplier().apply(),
+                            number == FetchLanes.RESTING ? RESTING_WAIT_MS : config().replicaFetchWaitMaxMs(),
+                            config().replicaFetchMinBytes(),
+                            changes.named())
+                    .setMaxBytes(config().replicaFetchResponseMaxBytes())
+                    .removed(changes.forgotten())
+                    .metadata(changes.metadata());
         }
 
         @Override
         public Map<TopicPartition, FetchResponseData.PartitionData> fetch(FetchRequest.Builder request) {
+            Map<TopicPartition, FetchResponseData.PartitionData> answers;
             try {
                 sync(next).join();
                 Map<TopicPartition, Short> failed = rules.confirmations().confirmWith(this, next);
                 if (!failed.isEmpty()) {
                     unconfirmed.putAll(failed);
-                    fetchSessionHandler().handleError(new NotLeaderOrFollowerException("It must first confirm a copy"));
+                    session.end();
                     return Map.of();
                 }
-            } catch (RuntimeException failure) {
+                LockSupport.parkNanos(askedNanos + gapNanos() - System.nanoTime());
+                askedNanos = System.nanoTime();
+                answers = send(request);
+            } catch (RuntimeException | Error failure) {
                 // The session counts on this request having been sent.
-                fetchSessionHandler().handleError(failure);
+                session.end();
                 throw failure;
             }
-            LockSupport.parkNanos(askedNanos
-                    + Math.min(next.size() * GAP_NANOS_PER_PARTITION, LONGEST_GAP_NANOS)
-                    - System.nanoTime());
-            askedNanos = System.nanoTime();
-            Map<TopicPartition, FetchResponseData.PartitionData> answers =
-                    super.fetch(number == FetchLanes.RESTING ? resting(request) : request);
+            // Kafka may move their logs' starts, which the leader must hear of.
+            unsettled.addAll(answers.keySet());
             fetchers.answered(
                     brokerEndPoint().id(),
                     number,
@@ -467,7 +549,7 @@ public final class SyncedReplication extends ReplicaManager {
                     answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
-                FetchRequest.PartitionData asked = next.get(partition);
+                FetchRequest.PartitionData asked = session.positions().get(partition);
                 if (asked != null && KafkaLayout.isGuarded(partition)) {
                     logManager()
                             .getLog(partition)
@@ -486,7 +568,7 @@ public final class SyncedReplication extends ReplicaManager {
                 }
             });
             rules.confirmations().confirm(dropping);
-            last = new Exchange(next, answers);
+            last = new Exchange(session.positions(), answers);
             return answers;
         }
 
@@ -497,16 +579,29 @@ public final class SyncedReplication extends ReplicaManager {
             return taken;
         }
 
-        private static FetchRequest.Builder resting(FetchRequest.Builder request) {
-            short version = request.latestAllowedVersion();
-            return new FetchRequest.Builder(version, version, 0, 0, 0, 0, request.fetchData()) {
-                @Override
-                public FetchRequest build(short chosen) {
-                    FetchRequest built = request.build(chosen);
-                    built.data().setMaxWaitMs(RESTING_WAIT_MS);
-                    return built;
-                }
-            };
+        @Override
+        public FollowedPartitions partitions() {
+            return partitions;
+        }
+
+        private long gapNanos() {
+            long forAll = Math.min(session.positions().size() * GAP_NANOS_PER_PARTITION, LONGEST_GAP_NANOS);
+            return FetchLanes.isForStreams(number)
+                    ? Math.min(forAll, Math.max(IDLE_GAP_NANOS, named * GAP_NANOS_PER_PARTITION))
+                    : forAll;
+        }
+
+        private Map<TopicPartition, FetchResponseData.PartitionData> send(FetchRequest.Builder request) {
+            ClientResponse reply = sender.sendRequest(request);
+            FetchResponse response = (FetchResponse) reply.responseBody();
+            if (session.answered(response)) {
+                return response.responseData(
+                        session.topicNames(), reply.requestHeader().apiVersion());
+            }
+            if (response.error() == Errors.FETCH_SESSION_TOPIC_ID_ERROR) {
+                throw response.error().exception();
+            }
+            return Map.of();
         }
     }
 }

@@ -1,14 +1,18 @@
 package dev.tarn.broker.kafka;
 
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,21 +29,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers fetches at a cost that follows the partitions which have moved. Kafka reads all of a fetch's partitions twice, and looks
- * at them all again whenever one moves, so its cost grows with the square of their number. This takes the place of Kafka's list of
- * waiting fetches, and so hears of each move. See journal/log-partitions.md. Thread-safe.
+ * at them all again whenever one moves. This takes the place of Kafka's list of waiting fetches, and so hears of each move.
+ *
+ * <p>A {@link Session} keeps a seat at each of its partitions from one fetch to the next. A seat is settled once its reader has
+ * been found to have all there is, and until the partition moves or the reader asks for something else. A brief fetch reads only
+ * the seats that aren't settled. Now and then a whole fetch reads them all. See journal/cost-of-a-write.md. Thread-safe.
  */
-final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
+public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
     /** A partition that hasn't moved is still read this often, which keeps its follower in sync. */
     static final long QUIET_MS = 900;
 
     /** For others this only limits the harm, should Kafka ever move a partition without saying so. */
     static final long READERS_QUIET_MS = 5_000;
 
-    record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
+    public record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
+
+    record Answer(TopicIdPartition partition, LogReadResult read) {}
 
     interface Source {
-        /** Reads each partition. {@code again} if the same fetch has read them before */
+        /** Reads each partition. Only a first reading, and not one made {@code again}, tells a leader how far its follower has got. */
         List<LogReadResult> read(List<Ask> asks, boolean again);
+    }
+
+    /** How much of its session a fetch lists. */
+    public enum Scope {
+        /** What has changed since the last fetch, and the session's {@linkplain Session#samples samples}. */
+        BRIEF,
+        WHOLE,
+        /** All that may be read. Kafka has refused the rest, and must be shown them again. */
+        PARTLY_REFUSED,
+        /** It has no session. */
+        ALONE
     }
 
     /**
@@ -49,46 +69,7 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
      */
     record Fetch(Object reader, boolean follows, List<Ask> asks, int minBytes, long waitMs, Source source) {}
 
-    /** That a reader has all there is. */
-    private record Quiet(FetchRequest.PartitionData from, LogReadResult answer, long untilMs) {}
-
-    private record Seat(Waiting fetch, int index) {}
-
-    private static final class Watch {
-        private final Map<Object, Quiet> quiet = new HashMap<>(4);
-        private final List<Seat> seats = new ArrayList<>();
-        volatile int moves;
-
-        synchronized @Nullable LogReadResult recall(Object reader, FetchRequest.PartitionData from, long nowMs) {
-            Quiet known = quiet.get(reader);
-            return known != null && nowMs < known.untilMs && known.from.equals(from) ? known.answer : null;
-        }
-
-        synchronized void remember(Object reader, Quiet found, int movesBefore, long nowMs) {
-            if (moves == movesBefore) {
-                quiet.values().removeIf(old -> nowMs >= old.untilMs);
-                quiet.put(reader, found);
-            }
-        }
-
-        synchronized List<Seat> move() {
-            moves++;
-            quiet.clear();
-            return List.copyOf(seats);
-        }
-
-        /** Returns whether it has moved meanwhile. */
-        synchronized boolean add(Seat seat, int movesBefore) {
-            seats.add(seat);
-            return moves != movesBefore;
-        }
-
-        synchronized void remove(Seat seat) {
-            seats.remove(seat);
-        }
-    }
-
-    private final Map<TopicPartition, Watch> watches = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, List<Seat>> seatsAt = new ConcurrentHashMap<>();
     private final Timer timer;
     private final LongSupplier clockMs;
 
@@ -102,9 +83,8 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
         this.clockMs = clockMs;
     }
 
-    /** Answers once, for each partition in order, as soon as there is enough to send or the time is up. */
-    void fetch(Fetch fetch, Consumer<List<LogReadResult>> answer) {
-        new Waiting(fetch, answer).start();
+    public Session newSession() {
+        return new Session();
     }
 
     @Override
@@ -117,154 +97,360 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
 
     /** A request's partitions are announced in turn. The answer that the first sets off must not pass over the others. */
     void willMove(TopicPartition partition) {
-        Watch watch = watches.get(partition);
-        if (watch != null) {
-            watch.move();
-        }
+        seatsAt.getOrDefault(partition, List.of()).forEach(seat -> seat.session.unsettle(seat));
     }
 
     void moved(TopicPartition partition) {
-        Watch watch = watches.get(partition);
-        if (watch != null) {
-            watch.move().forEach(seat -> seat.fetch.lookAt(seat.index));
+        for (Seat seat : seatsAt.getOrDefault(partition, List.of())) {
+            Waiting fetch = seat.session.unsettle(seat);
+            if (fetch != null) {
+                fetch.lookAt(seat);
+            }
         }
     }
 
-    void forgetTopics(Predicate<String> gone) {
-        watches.keySet().removeIf(partition -> gone.test(partition.topic()));
+    int watchedPartitions() {
+        return seatsAt.size();
+    }
+
+    private static final class Seat {
+        final Session session;
+        volatile Ask ask;
+
+        Seat(Session session, Ask ask) {
+            this.session = session;
+            this.ask = ask;
+        }
+    }
+
+    /** What one reader asks for. Its lock also guards its fetches, and is never held while a log is read or an answer is given. */
+    public final class Session {
+        private final Map<String, Map<TopicIdPartition, Seat>> byTopic = new HashMap<>();
+
+        /** Those that were served last come last, since an answer has only so much room. */
+        private final Set<Seat> unsettled = new LinkedHashSet<>();
+
+        private @Nullable Object reader;
+        private @Nullable Waiting waiting;
+        private long wholeDueMs;
+
+        /** Whether the seats are just what Kafka's own session lists. */
+        private boolean inStep;
+
+        private boolean closed;
+
+        /**
+         * Takes note of a new request. If that may be brief, returns what Kafka must be shown besides its changes: a partition
+         * of each topic, whose rights it then checks. A follower's one right covers all topics.
+         */
+        public synchronized Optional<List<Ask>> samples(boolean follows, List<TopicIdPartition> forgotten) {
+            boolean brief = inStep && clockMs.getAsLong() < wholeDueMs;
+            inStep = false;
+            for (TopicIdPartition partition : forgotten) {
+                brief &= leave(partition);
+            }
+            if (!brief || byTopic.isEmpty()) {
+                return Optional.empty();
+            }
+            return Optional.of(byTopic.values().stream()
+                    .limit(follows ? 1 : Long.MAX_VALUE)
+                    .map(seats -> seats.values().iterator().next().ask)
+                    .toList());
+        }
+
+        /** Hears of moves from now on, and answers only after {@link Waiting#start}. */
+        Waiting begin(Fetch fetch, Scope scope, Consumer<List<Answer>> answer) {
+            Waiting earlier;
+            Waiting next;
+            synchronized (this) {
+                if (scope == Scope.BRIEF) {
+                    fetch.asks.forEach(this::seat);
+                    if (!fetch.reader.equals(reader)) {
+                        byTopic.values().forEach(seats -> unsettled.addAll(seats.values()));
+                    }
+                } else {
+                    seatOnly(fetch.asks);
+                    wholeDueMs = clockMs.getAsLong() + (fetch.follows ? QUIET_MS : READERS_QUIET_MS);
+                }
+                reader = fetch.reader;
+                inStep = scope == Scope.BRIEF || scope == Scope.WHOLE;
+                earlier = waiting;
+                next = new Waiting(this, fetch, scope == Scope.ALONE, answer);
+                next.due = closed;
+                waiting = next;
+            }
+            if (earlier != null) {
+                earlier.run();
+            }
+            return next;
+        }
+
+        private void seatOnly(List<Ask> asks) {
+            unsettled.clear();
+            asks.forEach(ask -> unsettled.add(seat(ask)));
+            if (byTopic.values().stream().mapToInt(Map::size).sum() > unsettled.size()) {
+                seats().stream().filter(seat -> !unsettled.contains(seat)).forEach(seat -> leave(seat.ask.partition));
+            }
+        }
+
+        private Seat seat(Ask ask) {
+            Map<TopicIdPartition, Seat> seats =
+                    byTopic.computeIfAbsent(ask.partition.topic(), _ -> new LinkedHashMap<>());
+            Seat seat = seats.get(ask.partition);
+            if (seat == null) {
+                seat = new Seat(this, ask);
+                seats.put(ask.partition, seat);
+                seatsAt.merge(
+                        ask.partition.topicPartition(),
+                        List.of(seat),
+                        (old, added) -> ImmutableList.<Seat>builder()
+                                .addAll(old)
+                                .addAll(added)
+                                .build());
+                unsettled.add(seat);
+            } else if (!seat.ask.from.equals(ask.from)) {
+                seat.ask = ask;
+                unsettled.remove(seat);
+                unsettled.add(seat);
+            }
+            return seat;
+        }
+
+        /** Returns whether it had a seat there. */
+        private boolean leave(TopicIdPartition partition) {
+            Map<TopicIdPartition, Seat> seats = byTopic.get(partition.topic());
+            Seat seat = seats == null ? null : seats.remove(partition);
+            if (seats == null || seat == null) {
+                return false;
+            }
+            if (seats.isEmpty()) {
+                byTopic.remove(partition.topic());
+            }
+            unsettled.remove(seat);
+            seatsAt.computeIfPresent(partition.topicPartition(), (_, all) -> {
+                List<Seat> rest = all.stream().filter(other -> other != seat).toList();
+                return rest.isEmpty() ? null : rest;
+            });
+            return true;
+        }
+
+        private List<Seat> seats() {
+            return byTopic.values().stream()
+                    .flatMap(seats -> seats.values().stream())
+                    .toList();
+        }
+
+        /** Returns the fetch that should look at it. */
+        private synchronized @Nullable Waiting unsettle(Seat seat) {
+            Ask ask = seat.ask;
+            if (byTopic.getOrDefault(ask.partition.topic(), Map.of()).get(ask.partition) != seat) {
+                return null;
+            }
+            unsettled.add(seat);
+            return waiting;
+        }
+
+        /** Gives up its seats, and answers the fetch that waits. */
+        public void close() {
+            Waiting last;
+            synchronized (this) {
+                closed = true;
+                last = waiting;
+            }
+            if (last != null) {
+                last.run();
+            }
+            synchronized (this) {
+                // One that hasn't started is answered at once, and then does this.
+                if (waiting == null) {
+                    leaveAll();
+                }
+            }
+        }
+
+        private void leaveAll() {
+            inStep = false;
+            seats().forEach(seat -> leave(seat.ask.partition));
+        }
+    }
+
+    /** One fetch, which is answered once: as soon as there is enough to send, or its time is up. */
+    final class Waiting extends TimerTask {
+        private final Session session;
+        private final Fetch fetch;
+        private final boolean last;
+        private final Consumer<List<Answer>> answer;
+        private final List<Seat> seats;
+        private final List<Ask> asks;
+        private final Map<Seat, Integer> bytes = new HashMap<>();
+        private List<LogReadResult> first = List.of();
+        private long allBytes;
+        private boolean heldBack;
+        private boolean due;
+        private boolean started;
+        private boolean answered;
+
+        private Waiting(Session session, Fetch fetch, boolean last, Consumer<List<Answer>> answer) {
+            super(fetch.waitMs);
+            this.session = session;
+            this.fetch = fetch;
+            this.last = last;
+            this.answer = answer;
+            seats = List.copyOf(session.unsettled);
+            asks = asksOf(seats);
+        }
+
+        /** What {@link #start} will read, and credit a follower with. */
+        List<Ask> asks() {
+            return asks;
+        }
+
+        void start() {
+            synchronized (session) {
+                // Before they are read, so that a move meanwhile unsettles them again.
+                if (session.waiting == this) {
+                    seats.forEach(session.unsettled::remove);
+                }
+            }
+            List<LogReadResult> reads;
+            try {
+                reads = fetch.source.read(asks, false);
+            } catch (RuntimeException failure) {
+                fail(Errors.forException(failure));
+                return;
+            }
+            boolean atOnce = fetch.waitMs <= 0 || fetch.minBytes <= 0;
+            synchronized (session) {
+                first = reads;
+                for (int i = 0; i < reads.size(); i++) {
+                    LogReadResult read = reads.get(i);
+                    Ask ask = asks.get(i);
+                    if (isUrgent(read) || hasMore(ask, read) || read.highWatermark() != ask.from.fetchOffset) {
+                        session.unsettle(seats.get(i));
+                        atOnce |= count(seats.get(i), ask, read);
+                    }
+                }
+            }
+            if (atOnce) {
+                finish(firstAnswers().values());
+                return;
+            }
+            timer.add(this);
+            if (isDueOnceStarted()) {
+                run();
+            }
+        }
+
+        private boolean isDueOnceStarted() {
+            synchronized (session) {
+                started = true;
+                return due;
+            }
+        }
+
+        /** In the place of {@link #start}. */
+        void fail(Errors error) {
+            synchronized (session) {
+                session.inStep = false;
+            }
+            finish(asks.stream()
+                    .map(ask -> new Answer(ask.partition, new LogReadResult(error)))
+                    .toList());
+        }
+
+        private Map<Seat, Answer> firstAnswers() {
+            Map<Seat, Answer> answers = LinkedHashMap.newLinkedHashMap(seats.size());
+            for (int i = 0; i < seats.size(); i++) {
+                answers.put(seats.get(i), new Answer(asks.get(i).partition, first.get(i)));
+            }
+            return answers;
+        }
+
+        private boolean hasMore(Ask ask, LogReadResult read) {
+            return read.info().records.sizeInBytes() > 0
+                    || ask.from.fetchOffset < (fetch.follows ? read.leaderLogEndOffset() : read.highWatermark());
+        }
+
+        private void lookAt(Seat seat) {
+            Ask ask = seat.ask;
+            LogReadResult read = fetch.source.read(List.of(ask), true).getFirst();
+            boolean enough;
+            synchronized (session) {
+                enough = count(seat, ask, read);
+            }
+            if (enough) {
+                run();
+            }
+        }
+
+        /** Returns whether the answer is due. It is also full once a batch has been left out for its size. */
+        private boolean count(Seat seat, Ask ask, LogReadResult read) {
+            int size = read.info().records.sizeInBytes();
+            int before = bytes.getOrDefault(seat, 0);
+            if (size > before) {
+                bytes.put(seat, size);
+                allBytes += size - before;
+            }
+            heldBack |= size == 0 && hasMore(ask, read);
+            return isUrgent(read) || allBytes >= fetch.minBytes || (heldBack && allBytes > 0);
+        }
+
+        @Override
+        public void run() {
+            List<Seat> moved;
+            List<Ask> again;
+            synchronized (session) {
+                due = true;
+                if (!started || answered) {
+                    return;
+                }
+                answered = true;
+                moved = session.waiting == this ? inTurn(session.unsettled) : List.of();
+                again = asksOf(moved);
+                stopWaiting();
+            }
+            cancel();
+            Map<Seat, Answer> answers = firstAnswers();
+            List<LogReadResult> reads = fetch.source.read(again, true);
+            for (int i = 0; i < moved.size(); i++) {
+                answers.put(moved.get(i), new Answer(again.get(i).partition, reads.get(i)));
+            }
+            answer.accept(List.copyOf(answers.values()));
+        }
+
+        /** Its own first, so that the answer's room goes to them in the order of the answer. */
+        private List<Seat> inTurn(Set<Seat> moved) {
+            Set<Seat> others = new LinkedHashSet<>(moved);
+            List<Seat> all = new ArrayList<>(moved.size());
+            seats.stream().filter(others::remove).forEach(all::add);
+            all.addAll(others);
+            return all;
+        }
+
+        private void finish(Collection<Answer> answers) {
+            synchronized (session) {
+                stopWaiting();
+            }
+            answer.accept(List.copyOf(answers));
+        }
+
+        private void stopWaiting() {
+            if (session.waiting == this) {
+                session.waiting = null;
+                if (last || session.closed) {
+                    session.leaveAll();
+                }
+            }
+        }
+    }
+
+    private static List<Ask> asksOf(List<Seat> seats) {
+        return seats.stream().map(seat -> seat.ask).toList();
     }
 
     private static boolean isUrgent(LogReadResult read) {
         return read.error() != Errors.NONE
                 || read.divergingEpoch().isPresent()
                 || read.preferredReadReplica().isPresent();
-    }
-
-    private final class Waiting extends TimerTask {
-        private final Fetch fetch;
-        private final Consumer<List<LogReadResult>> answer;
-        private final Watch[] watched;
-        private final int[] bytes;
-        private final long startMs = clockMs.getAsLong();
-        private long allBytes;
-        private boolean heldBack;
-        private boolean due;
-        private boolean seated;
-        private boolean answered;
-
-        Waiting(Fetch fetch, Consumer<List<LogReadResult>> answer) {
-            super(fetch.waitMs);
-            this.fetch = fetch;
-            this.answer = answer;
-            watched = new Watch[fetch.asks.size()];
-            Arrays.setAll(
-                    watched,
-                    i -> watches.computeIfAbsent(fetch.asks.get(i).partition.topicPartition(), _ -> new Watch()));
-            bytes = new int[watched.length];
-        }
-
-        void start() {
-            int[] moves = new int[watched.length];
-            List<LogReadResult> first = readAll(moves, false);
-            boolean atOnce = fetch.waitMs <= 0 || first.isEmpty();
-            for (int i = 0; i < watched.length && !atOnce; i++) {
-                atOnce = count(i, first.get(i));
-            }
-            if (atOnce) {
-                answer.accept(first);
-                return;
-            }
-            for (int i = 0; i < watched.length; i++) {
-                if (watched[i].add(new Seat(this, i), moves[i])) {
-                    lookAt(i);
-                }
-            }
-            timer.add(this);
-            if (isDueOnceSeated()) {
-                run();
-            }
-        }
-
-        private List<LogReadResult> readAll(int[] moves, boolean again) {
-
-            LogReadResult[] all = new LogReadResult[watched.length];
-            List<Integer> unknown = new ArrayList<>();
-            for (int i = 0; i < all.length; i++) {
-                moves[i] = watched[i].moves;
-                LogReadResult known = watched[i].recall(fetch.reader, fetch.asks.get(i).from, startMs);
-                if (known == null) {
-                    unknown.add(i);
-                } else {
-                    all[i] = known;
-                }
-            }
-            List<LogReadResult> read =
-                    fetch.source.read(unknown.stream().map(fetch.asks::get).toList(), again);
-            for (int n = 0; n < read.size(); n++) {
-                int i = unknown.get(n);
-                all[i] = read.get(n);
-                // Only a first reading tells the leader how far its follower has got.
-                if (!again && !isUrgent(all[i]) && !hasMore(i, all[i]) && all[i].highWatermark() == offset(i)) {
-                    watched[i].remember(
-                            fetch.reader,
-                            new Quiet(
-                                    fetch.asks.get(i).from,
-                                    all[i],
-                                    startMs + (fetch.follows ? QUIET_MS : READERS_QUIET_MS)),
-                            moves[i],
-                            startMs);
-                }
-            }
-            return Arrays.asList(all);
-        }
-
-        private long offset(int index) {
-            return fetch.asks.get(index).from.fetchOffset;
-        }
-
-        private boolean hasMore(int index, LogReadResult read) {
-            return read.info().records.sizeInBytes() > 0
-                    || offset(index) < (fetch.follows ? read.leaderLogEndOffset() : read.highWatermark());
-        }
-
-        void lookAt(int index) {
-            if (count(
-                    index,
-                    fetch.source.read(List.of(fetch.asks.get(index)), true).getFirst())) {
-                run();
-            }
-        }
-
-        /** Returns whether the answer is due. It is also full once a batch has been left out for its size. */
-        private synchronized boolean count(int index, LogReadResult read) {
-            int size = read.info().records.sizeInBytes();
-            allBytes += Math.max(0, size - bytes[index]);
-            bytes[index] = Math.max(bytes[index], size);
-            heldBack |= size == 0 && hasMore(index, read);
-            return isUrgent(read) || allBytes >= fetch.minBytes || (heldBack && allBytes > 0);
-        }
-
-        private synchronized boolean isDueOnceSeated() {
-            seated = true;
-            return due;
-        }
-
-        private synchronized boolean takeTheAnswer() {
-            due = true;
-            boolean first = seated && !answered;
-            answered |= first;
-            return first;
-        }
-
-        @Override
-        public void run() {
-            if (takeTheAnswer()) {
-                cancel();
-                for (int i = 0; i < watched.length; i++) {
-                    watched[i].remove(new Seat(this, i));
-                }
-                answer.accept(readAll(new int[watched.length], true));
-            }
-        }
     }
 }
