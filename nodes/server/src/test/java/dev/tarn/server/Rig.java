@@ -14,6 +14,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Placement;
+import dev.tarn.proto.ProveEnds;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -62,13 +64,19 @@ final class Rig implements AutoCloseable {
     boolean controlLogHeard = true;
     long extraWayWestMs;
     long logTurnBytesPerSecond;
+    Function<ProveEnds, CompletableFuture<Reply>> proofs = _ -> new CompletableFuture<>();
 
     private final Map<String, TestServer> servers = new LinkedHashMap<>();
     private final StateRelay control = new StateRelay(loop, ControlFold.EMPTY);
     private final ClusterState.Builder state = ControlFold.EMPTY.toBuilder();
 
     Rig(Path dir, DatasetSpec.Builder spec) {
-        List<NodeConfig> nodes = new ArrayList<>();
+        this(dir, spec, List.of());
+    }
+
+    /** @param logNodes these answer questions for ends with {@link #proofs} */
+    Rig(Path dir, DatasetSpec.Builder spec, List<NodeConfig> logNodes) {
+        List<NodeConfig> nodes = new ArrayList<>(logNodes);
         nodes.add(new NodeConfig("controller", Role.CONTROLLER, "east", "z", "controller", "", 1, ""));
         for (String name : List.of("a", "b", "c", "spare", "w")) {
             String region = name.equals("w") ? "west" : "east";
@@ -136,6 +144,9 @@ final class Rig implements AutoCloseable {
         TestServer server = servers.get(address);
         if (server != null) {
             return server.receive(call);
+        }
+        if (call.hasProveEnds()) {
+            return proofs.apply(call.getProveEnds());
         }
         if (controlLogLost) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.CONFLICT, "The control log is gone"));

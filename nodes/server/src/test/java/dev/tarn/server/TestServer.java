@@ -67,6 +67,9 @@ final class TestServer implements Transport {
     int probesReceived;
     boolean paused;
     boolean cutOff;
+    /** To log nodes, for the ends of streams. */
+    boolean sendsNoQuestions;
+
     boolean slowWorkHeld;
     /** If set, it fails each step of a copy with this, and answers probes and polls as ever. */
     @Nullable
@@ -325,7 +328,7 @@ final class TestServer implements Transport {
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
         CompletableFuture<Reply> result = new CompletableFuture<>();
         Executor hop = arrival -> rig.loop.schedule(HOP_MS + (address.equals("w:1") ? rig.extraWayWestMs : 0), arrival);
-        if (!cutOff) {
+        if (!cutOff && !(sendsNoQuestions && call.hasProveEnds())) {
             hop.execute(() -> rig.deliver(address, call)
                     .whenCompleteAsync(
                             (reply, failure) -> {

@@ -10,6 +10,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Recycler;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets all the replicas that follow one server share one poll. Each poll names every position anew, so the leader keeps
  * nothing between polls, and a lost or late reply is as harmless as with a poll for each. It lives on the loop.
+ *
+ * <p>A poll usually brings freshness each second. While all of a link's followers have that from elsewhere ({@link Vouching}),
+ * it rests: its poll waits long, and only for records. As soon as one of them doesn't, the link is roused. It gives that poll
+ * up, and asks for an answer at once.
  */
 public final class LeaderLinks {
     /** How long a poll waits for the followers that are still storing their last chunk. */
@@ -29,14 +34,22 @@ public final class LeaderLinks {
     /** Keeps a poll, and the turn of the loop that answers it, small. */
     private static final int MOST_STREAMS = 1024;
 
+    /** No longer than a leader waits before it asks other copies. */
+    private static final long PROOF_PATIENCE_MS = 150;
+
     private final Loop loop;
     private final Transport transport;
     private final BooleanSupplier logIsNoBetter;
     private final Map<String, Link> links = new HashMap<>();
+    private final Set<Vouching> expected = new LinkedHashSet<>();
+    private Loop.Timer proofsDue = () -> {};
 
     /** A replica's end of a link. No method may throw. */
     interface Follower {
-        FetchStream request();
+        FetchStream.Builder request();
+
+        /** Whether it stays fresh without its leader. When that ends, it must {@linkplain Link#rouse rouse} the link. */
+        boolean mayRest();
 
         /**
          * Takes its part of a reply.
@@ -54,6 +67,25 @@ public final class LeaderLinks {
         this.logIsNoBetter = logIsNoBetter;
         this.loop = loop;
         this.transport = transport;
+    }
+
+    /** Ends the vouching unless its proof comes soon. All of a beat's questions share one timer, which seldom fires. */
+    void expectProof(Vouching vouching) {
+        if (expected.isEmpty()) {
+            proofsDue =
+                    loop.schedule(PROOF_PATIENCE_MS, () -> List.copyOf(expected).forEach(Vouching::end));
+        }
+        expected.add(vouching);
+    }
+
+    void stopExpecting(Vouching vouching) {
+        if (expected.remove(vouching) && expected.isEmpty()) {
+            proofsDue.cancel();
+        }
+    }
+
+    int count() {
+        return links.size();
     }
 
     Link join(String address, Follower follower) {
@@ -93,6 +125,11 @@ public final class LeaderLinks {
         /** Of the chunks in the last reply, or -1 before the first. */
         private int lastBytes = -1;
 
+        /** The followers in the poll that rests, if one does. Only a reply to that very list counts. */
+        private @Nullable List<Follower> resting;
+
+        private boolean roused;
+
         private Link(String address) {
             this.address = address;
         }
@@ -101,10 +138,32 @@ public final class LeaderLinks {
         void poll(Follower follower) {
 
             ready.add(follower);
+            // Otherwise the followers would stay in separate polls.
+            endRest();
             if (ready.size() >= Math.min(members.size(), MOST_STREAMS)) {
                 send();
             } else if (stragglers == null) {
                 stragglers = loop.schedule(STRAGGLER_MS, this::send);
+            }
+        }
+
+        /** Whether its last reply had no records. */
+        boolean isQuiet() {
+            return lastBytes == 0;
+        }
+
+        void rouse() {
+            if (resting != null) {
+                endRest();
+                roused = true;
+                send();
+            }
+        }
+
+        private void endRest() {
+            if (resting != null) {
+                resting.stream().filter(members::contains).forEach(ready::add);
+                resting = null;
             }
         }
 
@@ -120,28 +179,40 @@ public final class LeaderLinks {
                 stragglers.cancel();
                 stragglers = null;
             }
+            boolean atOnce = roused;
+            roused = false;
             if (ready.isEmpty()) {
                 return;
             }
-            List<Follower> asking = List.copyOf(ready);
+            List<Follower> asking = new ArrayList<>(ready);
             ready.clear();
             long sentMs = loop.nowMs();
-            boolean quiet = lastBytes == 0;
+            boolean rests = !atOnce
+                    && asking.size() == members.size()
+                    && asking.stream().allMatch(Follower::mayRest);
+            resting = rests ? asking : null;
+            int waitMs = atOnce
+                    ? 0
+                    : rests ? Timing.RESTING_POLL_WAIT_MS : isQuiet() ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS;
+            long timeoutMs =
+                    waitMs == Timing.POLL_WAIT_MS ? Timing.POLL_TIMEOUT_MS : waitMs + Timing.ROUSING_POLL_TIMEOUT_MS;
             boolean patient = logIsNoBetter.getAsBoolean();
-            ReplyArray room = new ReplyArray(lastBytes, asking.size());
-            PollStreams.Builder poll =
-                    PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
+            ReplyArray room = new ReplyArray(rests ? 0 : lastBytes, asking.size());
+            PollStreams.Builder poll = PollStreams.newBuilder().setWaitMs(waitMs);
             for (Follower follower : asking) {
-                poll.addStreams(follower.request());
+                // No leader is fresher than a follower with such a lag.
+                poll.addStreams(rests ? follower.request().setLagMs(-waitMs) : follower.request());
             }
             transport
                     .call(
                             address,
                             Call.newBuilder().setPollStreams(poll).build(),
-                            (quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
-                                    + (patient ? Timing.STALL_PATIENCE_MS : 0),
+                            timeoutMs + (patient ? Timing.STALL_PATIENCE_MS : 0),
                             room.array)
                     .whenComplete((reply, failure) -> loop.execute(() -> {
+                        if (rests && !endsRest(asking)) {
+                            return;
+                        }
                         if (failure == null) {
                             answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
                         } else if (!patient && logIsNoBetter.getAsBoolean()) {
@@ -150,6 +221,14 @@ public final class LeaderLinks {
                             failed(asking, TarnException.from(failure));
                         }
                     }));
+        }
+
+        /** Returns false for a poll that has been given up. */
+        @SuppressWarnings("ReferenceEquality")
+        private boolean endsRest(List<Follower> asking) {
+            boolean current = resting == asking;
+            resting = current ? null : resting;
+            return current;
         }
 
         private void answered(List<Follower> asking, List<Reply> replies, long sentMs, ReplyArray room) {

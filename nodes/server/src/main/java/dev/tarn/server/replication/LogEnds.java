@@ -35,7 +35,7 @@ public final class LogEnds {
     private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     /** A node that is cut off from the voters goes on answering, with a proof that ages. */
-    private static final long CURRENT_PROOF_MS = 600;
+    static final long CURRENT_PROOF_MS = 600;
 
     /** Outlasts a failover, in which heartbeats for every partition at once would only add to the brokers' work. */
     private static final long PATIENCE_MS = 5_000;
@@ -50,6 +50,7 @@ public final class LogEnds {
     private final Set<Watch> awaitingQuickest = new LinkedHashSet<>();
     private Loop.Timer askingOthers = () -> {};
     private int memberChanges;
+    private int nodesAtHome;
     private int turn;
 
     /** Of recent answers. It fades with each round of questions. */
@@ -71,6 +72,8 @@ public final class LogEnds {
     /** For when the members have changed. */
     public void use(List<NodeConfig> members) {
         memberChanges++;
+        nodesAtHome = (int)
+                members.stream().filter(node -> node.region().equals(region)).count();
         logNodes = Maps.uniqueIndex(members, KafkaLayout::brokerId);
         byRegion = List.copyOf(members.stream()
                 .collect(Collectors.groupingBy(NodeConfig::region))
@@ -102,6 +105,24 @@ public final class LogEnds {
 
         long unprovenMs() {
             return asked ? resources.loop().nowMs() - provenMs : Long.MAX_VALUE;
+        }
+
+        /** Asks only the copy that is known to answer, if there is one, and never turns to the others in between. */
+        void askLightly() {
+            if (quickest != null) {
+                send(quickest, this);
+            } else if (!copies.isEmpty()) {
+                copies.forEach(node -> send(node, this));
+            } else {
+                byRegion.stream()
+                        .filter(nodes -> nodes.getFirst().region().equals(region))
+                        .forEach(nodes -> send(nodes.get(Math.floorMod(turn, nodes.size())), this));
+            }
+        }
+
+        /** Has the next question go to all copies. */
+        void forgetQuickest() {
+            quickest = null;
         }
 
         /** Returns whether a proof can be expected. */
@@ -164,6 +185,11 @@ public final class LogEnds {
                 listener.proven(answer.getEnd(), asOfMs);
             }
         }
+    }
+
+    /** How many log nodes this server's region has, which bounds the calls that its questions usually take. */
+    int nodesAtHome() {
+        return nodesAtHome;
     }
 
     /** See {@link LogStall}. */

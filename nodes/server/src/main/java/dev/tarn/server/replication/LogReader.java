@@ -39,7 +39,7 @@ public final class LogReader {
     /** How long the leader of a large dataset does without a proof or a first record, before it appends. */
     private static final long COSTLY_PATIENCE_MS = 60_000;
     /** One beat before the replica would count as stale. */
-    private static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
+    static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
 
     private static final long READ_AHEAD_CHUNKS = 4;
     private static final long RECORD_OVERHEAD_BYTES = 64;
@@ -99,15 +99,18 @@ public final class LogReader {
         heardMs = host.nowMs();
         expiry = new ExpiryLimits(
                 replica.dataset().getSpec().getTtlMs(), host.resources().clockWitness(), state, heardMs);
-        StreamPartition partition = StreamPartition.newBuilder()
+        ends = host.logEnds().new Watch(streamPartition(replica), activity, this::proven);
+        // On the same tick for all of this server's partitions, so that they travel in one request.
+        activity.repeat(HEARTBEAT_MS, this::beat);
+        read();
+    }
+
+    static StreamPartition streamPartition(HostedReplica replica) {
+        return StreamPartition.newBuilder()
                 .setDatasetId(replica.id().datasetId())
                 .setTopicId(replica.dataset().getTopicId())
                 .setPartition(replica.streamPartition())
                 .build();
-        ends = host.logEnds().new Watch(partition, activity, this::proven);
-        // On the same tick for all of this server's partitions, so that they travel in one request.
-        activity.repeat(HEARTBEAT_MS, this::beat);
-        read();
     }
 
     /** For how long the log has given no record, nor shown that it has none. */

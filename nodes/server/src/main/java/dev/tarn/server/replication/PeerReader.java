@@ -45,6 +45,8 @@ public final class PeerReader {
     /** Null unless this is a server that follows a leader. */
     private final LeaderLinks.@Nullable Link link;
 
+    private final @Nullable Vouching vouching;
+
     private Answer latest;
     private long peerMovedMs;
     private @Nullable Lap lap;
@@ -84,7 +86,15 @@ public final class PeerReader {
         backlogEnd = peer.position();
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
         link = leader && !host.embedded() ? replica.owner().leaderLinks().join(peer.address(), polled) : null;
+        vouching = link == null ? null : new Vouching(replica, activity, link);
         next();
+    }
+
+    /** Call it each second, on the beat. */
+    void beat() {
+        if (vouching != null) {
+            vouching.beat();
+        }
     }
 
     public String address() {
@@ -288,16 +298,25 @@ public final class PeerReader {
 
     /** A fault in here is this replica's alone, and doesn't reach those that share its poll. */
     private final class Polled implements LeaderLinks.Follower {
+        /** Only a poll that doesn't rest can judge such a leader. */
+        private boolean leaderLags;
+
         @Override
-        public FetchStream request() {
-            return PeerReader.this.request(false).setLagMs(replica.lagMs()).build();
+        public FetchStream.Builder request() {
+            return PeerReader.this.request(false).setLagMs(replica.lagMs());
+        }
+
+        @Override
+        public boolean mayRest() {
+            return vouching != null && vouching.holds() && !leaderLags;
         }
 
         @Override
         public void answered(StreamReply reply, long sentMs, Runnable doneWithBytes) {
+            leaderLags = !reply.hasFreshMs() || sentMs + reply.getFreshMs() < host.nowMs() - Timing.MISSED_BEAT_MS;
             activity.guard(() -> {
                 try {
-                    CompletableFuture<Step> step = store(Answer.of(host, address(), reply, sentMs), false);
+                    CompletableFuture<Step> step = store(Answer.of(host, address(), undrifted(reply), sentMs), false);
                     if (step.state() == Future.State.SUCCESS) {
                         doneWithBytes.run();
                         stepped(step.resultNow(), false);
@@ -309,6 +328,13 @@ public final class PeerReader {
                     failed(e);
                 }
             });
+        }
+
+        /** Over a long wait, the two clocks' rates would matter. */
+        private static StreamReply undrifted(StreamReply reply) {
+            return reply.getFreshMs() > Timing.QUIET_POLL_WAIT_MS
+                    ? reply.toBuilder().setFreshMs(Timing.QUIET_POLL_WAIT_MS).build()
+                    : reply;
         }
 
         @Override

@@ -48,7 +48,7 @@ final class SharedPoll {
             watch(poll.getStreams(i));
         }
         Loop.Timer timer =
-                loop.schedule(Math.clamp(poll.getWaitMs(), 0, Timing.QUIET_POLL_WAIT_MS), () -> news.complete(false));
+                loop.schedule(Math.clamp(poll.getWaitMs(), 0, Timing.RESTING_POLL_WAIT_MS), () -> news.complete(false));
         // In a later turn, so that the streams which move on together are answered together.
         return news.thenComposeAsync(
                 _ -> {
@@ -138,9 +138,15 @@ final class SharedPoll {
         @Override
         public void run() {
             if (replica.position() > fetch.getFrom()
+                    || (poll.getWaitMs() > Timing.QUIET_POLL_WAIT_MS && isUnfit())
                     || replica.freshAsOfMs() > arrivedMs - fetch.getLagMs() + FRESHER_BY_MS) {
                 news.complete(true);
             }
+        }
+
+        /** A follower that rests would hear of it only much later. */
+        private boolean isUnfit() {
+            return replica.halted() || replica.life().stopped() || replica.lagMs() > Timing.STALE_MS;
         }
     }
 }

@@ -42,6 +42,13 @@ public final class StreamPuller {
 
     public void start() {
         activity.repeat(REVIEW_MS, () -> {
+            if (replica.state() instanceof Following(PeerReader leader)) {
+                leader.beat();
+            }
+            if (replica.lagMs() > Timing.STALE_MS) {
+                // For its own followers that rest.
+                replica.waiters().wake();
+            }
             if (SourceRule.hasBestSource(replica)) {
                 reviewedMs = host.nowMs();
                 outrunAbroad &= replica.lagMs() > Timing.STALE_MS;

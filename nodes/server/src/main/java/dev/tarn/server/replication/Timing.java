@@ -13,6 +13,12 @@ public final class Timing {
 
     static final long QUIET_POLL_TIMEOUT_MS = 1_700;
 
+    /** A poll waits this long while its followers know from elsewhere that they are fresh. */
+    static final int RESTING_POLL_WAIT_MS = 20_000;
+
+    /** For an answer that is due at once. A quiet poll leaves its leader as much. */
+    static final long ROUSING_POLL_TIMEOUT_MS = QUIET_POLL_TIMEOUT_MS - QUIET_POLL_WAIT_MS;
+
     /** Added while the follower's own server finds the log late, or is short of CPU. The leader is then more likely busy than dead, and the log no better. */
     static final long STALL_PATIENCE_MS = 2_000;
 
