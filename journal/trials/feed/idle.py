@@ -3,7 +3,7 @@
 
 It runs ./tarn, or TARN, with a pushed dataset that also has a stream. From 100 SERVERS on, `tarn local up` starts them.
 SPAN is the seconds of each measurement,
-WARM those of writes before the first, PORT the first port, and TLS=0 does without. With KEEP=FOLDER the cluster stays up, and a later run measures it again."""
+WARM those of writes before the first, PORT the first port, LOGS a region's log nodes, and TLS=0 does without. With KEEP=FOLDER the cluster stays up, and a later run measures it again."""
 import collections, os, pathlib, re, shutil, signal, socket, subprocess, sys, tempfile, time, uuid
 
 servers, partitions, *rates = map(int, sys.argv[1:])
@@ -11,6 +11,7 @@ TARN = pathlib.Path(os.environ.get("TARN", "tarn")).resolve()
 LIB = TARN.parent / ("build/lib" if (TARN.parent / "pom.xml").exists() else "lib")
 home = pathlib.Path(os.environ.get("KEEP") or tempfile.mkdtemp())
 port, span, warm = (int(os.environ.get(*default)) for default in (("PORT", 15000), ("SPAN", 10), ("WARM", 8)))
+logs = int(os.environ.get("LOGS", (servers - 1) // 40 + 1))
 file, began, writer, figures = home / "cluster.toml", time.time(), None, []
 
 
@@ -84,7 +85,7 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 try:
     if not file.exists():
         home.mkdir(exist_ok=True)
-        nodes = [(region, role, i) for region in ("east", "central", "west") for role, n in (("log", (servers - 1) // 40 + 1), ("controller", 2), ("server", servers)) for i in range(n)]
+        nodes = [(region, role, i) for region in ("east", "central", "west") for role, n in (("log", logs), ("controller", 2), ("server", servers)) for i in range(n)]
         file.write_text(f'format = 1\nid = "{uuid.uuid4()}"\n' + "".join(
             f'[[nodes]]\nname = "{region}-{role}-{i + 1}"\nrole = "{role}"\nregion = "{region}"\nzone = "{region}-{i % 3}"\nhost = "127.0.0.1"\n'
             f'listen = "127.0.0.1"\nport = {port + 4 * n}\n' for n, (region, role, i) in enumerate(nodes)))

@@ -31,6 +31,9 @@ final class SharedFetcher implements AutoCloseable {
 
     private static final Duration RETRY = Duration.ofSeconds(1);
 
+    /** A new cursor ends this wait. */
+    private static final Duration UNUSED = Duration.ofMinutes(1);
+
     final boolean recycles;
 
     private final Supplier<Fetcher> fetchers;
@@ -87,7 +90,7 @@ final class SharedFetcher implements AutoCloseable {
     private void run() {
         while (!closed) {
             if (cursors.isEmpty()) {
-                awaitDemand(RETRY);
+                awaitDemand(UNUSED);
                 continue;
             }
             try {

@@ -133,8 +133,6 @@ public final class BrokerSettings {
     private void throughput() {
         int cores = Runtime.getRuntime().availableProcessors();
         set("replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector");
-        // A follower learns that a record is saved only from its next fetch, and its readers wait for that.
-        set("replica.fetch.wait.max.ms", FetchLanes.IDLE_WAIT_MS);
         // With Kafka's 11, a copy that catches up would come in bursts of ten seconds' worth.
         set("replication.quota.window.num", 2);
         set("replica.fetch.max.bytes", 4 << 20);

@@ -25,6 +25,9 @@ final class FetchLanes {
     /** A leader that has nothing to send answers after this time. */
     static final int IDLE_WAIT_MS = 100;
 
+    /** The wait of a fetch for streams that has nothing to learn but of new records. See {@link #mayWaitLong}. */
+    static final int LONG_WAIT_MS = 900;
+
     /** Follows the finished pushes, and rarely asks. */
     static final int RESTING = 3 * WIDEST;
 
@@ -148,6 +151,20 @@ final class FetchLanes {
         if (delay.widest() < busyWidth) {
             lanes.values().stream().filter(lane -> lane.width > widest(lane)).forEach(lane -> resize(lane, lane.width));
         }
+    }
+
+    /**
+     * A partition that joins a fetcher is copied only from its next request on, and saves may wait for that. So a fetcher may wait
+     * long only while no lane can hand it one, and no push needs the times of its answers.
+     */
+    synchronized boolean mayWaitLong(int leader, int fetcher) {
+        Lane lane = lanes.get(Kind.STREAMS, leader);
+        long nowMs = clockMs.getAsLong();
+        return fetcher == 0
+                && lane != null
+                && lane.width == 1
+                && !lanes.contains(Kind.REFILLS, leader)
+                && lanes.values().stream().noneMatch(other -> nowMs < other.busyUntilMs);
     }
 
     static boolean isForStreams(int fetcher) {

@@ -76,6 +76,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
     private final BrokerRules rules;
     private final SpanBatches spans;
     private final LogManager logs;
+    private final WaitingFetches fetches;
     private final KRaftMetadataCache metadata;
     private final Executor syncThreads;
     private final Lock leadLock = ((ReadWriteLock) Fields.get(Partition.class, this, "leaderIsrUpdateLock")).readLock();
@@ -118,6 +119,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         order = KafkaLayout.isStream(partition.topic()) ? Optional.of(new WriteOrder()) : Optional.empty();
         clock = time;
         logs = manager.logManager();
+        fetches = (WaitingFetches) (Object) manager.delayedFetchPurgatory();
         this.rules = rules;
         this.spans = spans;
         this.syncThreads = syncThreads;
@@ -310,7 +312,11 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         rules.checkTrim(topicPartition(), start).ifPresent(why -> {
             throw new PolicyViolationException(why);
         });
-        return super.deleteRecordsOnLeader(spans.trimTo(log, start));
+        LogDeleteRecordsResult trimmed = super.deleteRecordsOnLeader(spans.trimTo(log, start));
+        // The trim is answered once the followers have heard of it.
+        fetches.willMove(topicPartition());
+        fetches.hurryFollowers();
+        return trimmed;
     }
 
     private <T> T withLeadUnchanged(Supplier<T> action) {

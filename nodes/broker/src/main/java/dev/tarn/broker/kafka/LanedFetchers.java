@@ -69,6 +69,11 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
         return super.removeFetcherForPartitions(removed);
     }
 
+    boolean mayWaitLong(int leader, int fetcher) {
+        return lanes.mayWaitLong(leader, fetcher);
+    }
+
+    /** @param tookMs negative if it says nothing of the link */
     void answered(
             int leader,
             int fetcher,
@@ -87,7 +92,9 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
                 }
             }
         }
-        lanes.answered(leader, fetcher, total, tookMs);
+        if (tookMs >= 0) {
+            lanes.answered(leader, fetcher, total, tookMs);
+        }
     }
 
     private static boolean reachesSavedEnd(FetchResponseData.PartitionData answer) {

@@ -36,10 +36,14 @@ final class LeaderConnection implements BlockingSend {
     /** The selector looks for silence only when it wakes. */
     private static final long WAKE_MS = 250;
 
+    /** Until then it need only wake in time to begin looking. */
+    private static final long CALM_MS = 1_500;
+
     private final BrokerEndPoint leader;
     private final Time time;
     private final int silenceMs;
     private final NetworkClient client;
+    private long askedMs = Long.MIN_VALUE / 2;
 
     LeaderConnection(
             BrokerEndPoint leader, KafkaConfig config, Metrics metrics, Time time, String name, LogContext context) {
@@ -87,7 +91,11 @@ final class LeaderConnection implements BlockingSend {
                         false) {
                     @Override
                     public List<ClientResponse> poll(long timeoutMs, long nowMs) {
-                        return super.poll(Math.min(timeoutMs, WAKE_MS), nowMs);
+                        return super.poll(
+                                Math.min(
+                                        timeoutMs,
+                                        Math.max(WAKE_MS, Math.min(CALM_MS, askedMs + CALM_MS - time.hiResClockMs()))),
+                                nowMs);
                     }
                 };
     }
@@ -112,11 +120,13 @@ final class LeaderConnection implements BlockingSend {
             return exchange(node, request);
         } catch (IOException | RuntimeException failure) {
             client.close(node.idString());
+            askedMs -= CALM_MS;
             throw new KafkaException(failure.getMessage(), failure);
         }
     }
 
     private ClientResponse exchange(Node node, AbstractRequest.Builder<?> request) throws IOException {
+        askedMs = time.hiResClockMs();
         return NetworkClientUtils.sendAndReceive(
                 client, client.newClientRequest(node.idString(), request, time.milliseconds(), true), time);
     }

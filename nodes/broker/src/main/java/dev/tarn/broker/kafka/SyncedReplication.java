@@ -179,6 +179,9 @@ public final class SyncedReplication extends ReplicaManager {
         LocalReplicaChanges changes = delta.localChanges(config().brokerId());
         createLogs(changes);
         super.applyDelta(delta, image);
+        if (!changes.leaders().isEmpty()) {
+            fetches.hurryFollowers();
+        }
         Sets.union(changes.leaders().keySet(), changes.followers().keySet()).forEach(fetches::moved);
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
@@ -427,8 +430,9 @@ public final class SyncedReplication extends ReplicaManager {
         private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
 
         private int named;
+        private boolean waitsLong;
         private long reviewedNanos = System.nanoTime();
-        /** What the next fetch must consider even if Kafka doesn't change it: those left out, behind, or just answered. */
+        /** What the next fetch must consider even if Kafka doesn't change it: those left out, behind, unsaved or just answered. */
         private final Set<TopicPartition> unsettled = new LinkedHashSet<>();
 
         private Exchange last = Exchange.NONE;
@@ -485,17 +489,45 @@ public final class SyncedReplication extends ReplicaManager {
             unsettled.clear();
             for (TopicPartition partition : considered) {
                 PartitionFetchState state = states.get(partition);
-                if (state != null && (!next.containsKey(partition) || !state.isReplicaInSync())) {
+                if (state != null
+                        && (!next.containsKey(partition) || !state.isReplicaInSync() || awaitsSave(partition, state))) {
                     unsettled.add(partition);
                 }
             }
             FollowerSession.Changes changes = session.update(considered, next);
             named = changes.named().size();
+            waitsLong = unsettled.isEmpty()
+                    && named == 0
+                    && fetchers.mayWaitLong(brokerEndPoint().id(), number);
             if (session.positions().isEmpty() && changes.forgotten().isEmpty()) {
                 return new ResultWithPartitions<>(Optional.empty(), built.partitionsWithError());
             }
             return new ResultWithPartitions<>(
                     Optional.of(new ReplicaFetch(session.positions(), request(changes))), built.partitionsWithError());
+        }
+
+        /** A leader tells of a save only when a fetch ends, and this node's readers wait for that. */
+        private boolean awaitsSave(TopicPartition partition, PartitionFetchState state) {
+            return logManager()
+                    .getLog(partition)
+                    .filter(log -> log.highWatermark() < state.fetchOffset())
+                    .isPresent();
+        }
+
+        private int waitMs() {
+            return number == FetchLanes.RESTING
+                    ? RESTING_WAIT_MS
+                    : waitsLong ? FetchLanes.LONG_WAIT_MS : FetchLanes.IDLE_WAIT_MS;
+        }
+
+        /** As if it had been allowed the usual wait. Negative if a long one was cut short. */
+        private long tookMs() {
+            long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+            return !waitsLong
+                    ? tookMs
+                    : tookMs < FetchLanes.LONG_WAIT_MS
+                            ? -1
+                            : tookMs - FetchLanes.LONG_WAIT_MS + FetchLanes.IDLE_WAIT_MS;
         }
 
         /** The partitions whose place in the fetch may have to change. */
@@ -513,7 +545,7 @@ public final class SyncedReplication extends ReplicaManager {
                             metadataCache().metadataVersion().fetchRequestVersion(),
                             config().brokerId(),
                             (Long) brokerEpochSupplier().apply(),
-                            number == FetchLanes.RESTING ? RESTING_WAIT_MS : config().replicaFetchWaitMaxMs(),
+                            waitMs(),
                             config().replicaFetchMinBytes(),
                             changes.named())
                     .setMaxBytes(config().replicaFetchResponseMaxBytes())
@@ -542,11 +574,7 @@ public final class SyncedReplication extends ReplicaManager {
             }
             // Kafka may move their logs' starts, which the leader must hear of.
             unsettled.addAll(answers.keySet());
-            fetchers.answered(
-                    brokerEndPoint().id(),
-                    number,
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos),
-                    answers);
+            fetchers.answered(brokerEndPoint().id(), number, tookMs(), answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = session.positions().get(partition);

@@ -11,6 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicIdPartition;
@@ -22,10 +26,9 @@ import org.apache.kafka.server.purgatory.DelayedOperationKey;
 import org.apache.kafka.server.purgatory.DelayedOperationPurgatory;
 import org.apache.kafka.server.purgatory.TopicPartitionOperationKey;
 import org.apache.kafka.server.util.timer.SystemTimer;
-import org.apache.kafka.server.util.timer.Timer;
-import org.apache.kafka.server.util.timer.TimerTask;
 import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers fetches at a cost that follows the partitions which have moved. Kafka reads all of a fetch's partitions twice, and looks
@@ -41,6 +44,9 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
 
     /** For others this only limits the harm, should Kafka ever move a partition without saying so. */
     static final long READERS_QUIET_MS = 5_000;
+
+    /** Ample for a follower to hear of a change that this node has heard of. */
+    static final long HURRIED_MS = 5_000;
 
     public record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
 
@@ -70,17 +76,30 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
     record Fetch(Object reader, boolean follows, List<Ask> asks, int minBytes, long waitMs, Source source) {}
 
     private final Map<TopicPartition, List<Seat>> seatsAt = new ConcurrentHashMap<>();
-    private final Timer timer;
+    private final Set<Waiting> longFollowers = ConcurrentHashMap.newKeySet();
     private final LongSupplier clockMs;
+    private volatile long hurriedUntilMs = Long.MIN_VALUE;
+
+    /** Kafka's own wakes two threads, up to four times in all, for each wait that runs out. */
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("tarn-log-fetches").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     WaitingFetches(int brokerId, LongSupplier clockMs) {
-        this(brokerId, clockMs, new SystemTimer("Fetch"));
+        super("Fetch", new SystemTimer("Fetch"), brokerId, false);
+        this.clockMs = clockMs;
+        timer.setRemoveOnCancelPolicy(true);
     }
 
-    private WaitingFetches(int brokerId, LongSupplier clockMs, Timer timer) {
-        super("Fetch", timer, brokerId, true);
-        this.timer = timer;
-        this.clockMs = clockMs;
+    @Override
+    public void shutdown() throws Exception {
+        timer.shutdownNow();
+        super.shutdown();
+    }
+
+    /** Keeps the followers' waits short for a while, since they are about to have more to ask for, or to hear. */
+    void hurryFollowers() {
+        hurriedUntilMs = clockMs.getAsLong() + HURRIED_MS;
+        longFollowers.forEach(fetch -> timer.execute(fetch::expire));
     }
 
     public Session newSession() {
@@ -175,7 +194,7 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
                 reader = fetch.reader;
                 inStep = scope == Scope.BRIEF || scope == Scope.WHOLE;
                 earlier = waiting;
-                next = new Waiting(this, fetch, scope == Scope.ALONE, answer);
+                next = new Waiting(this, fetch, scope, answer);
                 next.due = closed;
                 waiting = next;
             }
@@ -275,26 +294,27 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
     }
 
     /** One fetch, which is answered once: as soon as there is enough to send, or its time is up. */
-    final class Waiting extends TimerTask {
+    final class Waiting {
         private final Session session;
         private final Fetch fetch;
         private final boolean last;
+        private final boolean brief;
         private final Consumer<List<Answer>> answer;
         private final List<Seat> seats;
         private final List<Ask> asks;
         private final Map<Seat, Integer> bytes = new HashMap<>();
         private List<LogReadResult> first = List.of();
+        private @Nullable Future<?> timeout;
         private long allBytes;
         private boolean heldBack;
         private boolean due;
-        private boolean started;
         private boolean answered;
 
-        private Waiting(Session session, Fetch fetch, boolean last, Consumer<List<Answer>> answer) {
-            super(fetch.waitMs);
+        private Waiting(Session session, Fetch fetch, Scope scope, Consumer<List<Answer>> answer) {
             this.session = session;
             this.fetch = fetch;
-            this.last = last;
+            last = scope == Scope.ALONE;
+            brief = scope == Scope.BRIEF;
             this.answer = answer;
             seats = List.copyOf(session.unsettled);
             asks = asksOf(seats);
@@ -335,16 +355,38 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
                 finish(firstAnswers().values());
                 return;
             }
-            timer.add(this);
-            if (isDueOnceStarted()) {
+            long waitMs = fetch.waitMs;
+            if (fetch.follows && waitMs > FetchLanes.IDLE_WAIT_MS) {
+                // First, so that it can't miss a hurry.
+                longFollowers.add(this);
+                waitMs = followersWaitMs();
+            }
+            if (isDueOnceStarted(timer.schedule(this::expire, waitMs, TimeUnit.MILLISECONDS))) {
                 run();
             }
         }
 
-        private boolean isDueOnceStarted() {
+        /** The next fetch comes in time to be the whole one, which keeps the follower in sync. */
+        private long followersWaitMs() {
+            long nowMs = clockMs.getAsLong();
             synchronized (session) {
-                started = true;
+                long leftMs = nowMs < hurriedUntilMs ? 0 : brief ? session.wholeDueMs - nowMs + 1 : fetch.waitMs;
+                return Math.clamp(leftMs, FetchLanes.IDLE_WAIT_MS, fetch.waitMs);
+            }
+        }
+
+        private boolean isDueOnceStarted(Future<?> timeout) {
+            synchronized (session) {
+                this.timeout = timeout;
                 return due;
+            }
+        }
+
+        private void expire() {
+            try {
+                run();
+            } catch (RuntimeException failure) {
+                LoggerFactory.getLogger(WaitingFetches.class).error("Can't answer a fetch", failure);
             }
         }
 
@@ -395,21 +437,21 @@ public final class WaitingFetches extends DelayedOperationPurgatory<DelayedOpera
             return isUrgent(read) || allBytes >= fetch.minBytes || (heldBack && allBytes > 0);
         }
 
-        @Override
-        public void run() {
+        private void run() {
             List<Seat> moved;
             List<Ask> again;
             synchronized (session) {
                 due = true;
-                if (!started || answered) {
+                if (timeout == null || answered) {
                     return;
                 }
                 answered = true;
+                timeout.cancel(false);
                 moved = session.waiting == this ? inTurn(session.unsettled) : List.of();
                 again = asksOf(moved);
                 stopWaiting();
             }
-            cancel();
+            longFollowers.remove(this);
             Map<Seat, Answer> answers = firstAnswers();
             List<LogReadResult> reads = fetch.source.read(again, true);
             for (int i = 0; i < moved.size(); i++) {

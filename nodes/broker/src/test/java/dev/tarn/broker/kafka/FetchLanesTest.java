@@ -21,6 +21,24 @@ class FetchLanesTest {
     private FetchLanes lanes = new FetchLanes(4L << 30, () -> nowMs, () -> reassignments++);
 
     @Test
+    void onlyAFetcherThatCanBeHandedNothingWaitsLong() {
+        long[] now = {0};
+        FetchLanes own = new FetchLanes(8L << 30, () -> now[0], () -> {});
+        TopicPartition stream = new TopicPartition("stream", 0);
+        TopicPartition behind = new TopicPartition("stream", 1);
+        own.add(Map.of(stream, 1, behind, 1));
+        assertThat(own.mayWaitLong(1, 0)).isTrue();
+        own.caughtUpBy(behind, 4 << 20);
+        assertThat(own.mayWaitLong(1, 0)).as("beside a refill").isFalse();
+        own.answered(1, own.fetcherOf(behind), 1 << 19, 0);
+        own.refilled(behind);
+        assertThat(own.mayWaitLong(1, 0)).isTrue();
+        now[0] += 2_000;
+        own.answered(1, 0, 4 << 20, 2_000);
+        assertThat(own.mayWaitLong(1, 0)).as("in a wide lane").isFalse();
+    }
+
+    @Test
     void aBusyPushSpreadsEvenlyOverFetchersOfItsOwn() {
         var stream = add(STREAM, 12, 1);
         var push = add(PUSH, 48, 1);

@@ -66,6 +66,7 @@ class WaitingFetchesTest {
     private final AtomicInteger reads = new AtomicInteger();
     private IntPredicate wanted = _ -> true;
     private boolean forbidden;
+    private boolean follows;
     private String reader = "reader";
     private int failing = -1;
     private int shown;
@@ -183,6 +184,22 @@ class WaitingFetchesTest {
     }
 
     @Test
+    void aFollowerIsAnsweredWhenItMayHaveMoreToAskForAndSoonEnoughToStayInSync() {
+        follows = true;
+        settle();
+        assertThat(fetch(1, FOR_EVER_MS)).as("a brief fetch").succeedsWithin(Duration.ofSeconds(60));
+        assertThat(reads).hasValue(0);
+        nowMs += WaitingFetches.QUIET_MS;
+        var whole = fetch(1, FOR_EVER_MS);
+        assertThat(reads).hasValue(PARTITIONS);
+        assertThat(whole).isNotDone();
+        waiting.hurryFollowers();
+        assertThat(whole).succeedsWithin(Duration.ofSeconds(60));
+        nowMs += WaitingFetches.QUIET_MS;
+        assertThat(fetch(1, FOR_EVER_MS)).as("a whole one in a hurry").succeedsWithin(Duration.ofSeconds(60));
+    }
+
+    @Test
     void anotherKindOfReaderHasAllReadAgain() {
         settle();
         reader = "from another region";
@@ -276,7 +293,7 @@ class WaitingFetchesTest {
         changes.named().forEach((partition, from) -> named.put(new TopicIdPartition(from.topicId, partition), from));
         short version = ApiKeys.FETCH.latestVersion();
         FetchContext context = sessions.newContext(
-                version, changes.metadata(), false, named, changes.forgotten(), session.topicNames());
+                version, changes.metadata(), follows, named, changes.forgotten(), session.topicNames());
         List<Ask> asks = new ArrayList<>();
         context.foreachPartition((partition, from) -> asks.add(new Ask(partition, from)));
         shown = asks.size();
@@ -286,7 +303,7 @@ class WaitingFetchesTest {
         } else {
             FetchSessions.Visit visit = sessions.takeVisit();
             assertThat(visit.scope() == Scope.ALONE || visit.shown() == shown).isTrue();
-            Fetch fetch = new Fetch(reader, false, asks, minBytes, waitMs, (some, again) -> {
+            Fetch fetch = new Fetch(reader, follows, asks, minBytes, waitMs, (some, again) -> {
                 List<LogReadResult> found = some.stream().map(this::read).toList();
                 if (!again) {
                     afterFirstRead.run();
