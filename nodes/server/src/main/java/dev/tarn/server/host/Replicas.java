@@ -23,6 +23,7 @@ import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.JobBatches;
 import dev.tarn.server.work.Resources;
 import dev.tarn.server.work.WorkOrder;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +82,7 @@ public final class Replicas {
     private long unnotedBytes;
     private long nextNoteMs = Long.MIN_VALUE;
     private boolean publishDue;
+    private boolean assignedAll = true;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
 
@@ -159,17 +162,24 @@ public final class Replicas {
         changed();
         description = null;
         before.forEach((name, dataset) -> {
-            if (!dataset.equals(latest.get(name))) {
+            if (!latest.containsKey(name) || latest.get(name).getId() != dataset.getId()) {
                 replicasOf(assigned, dataset).clear();
             }
         });
+        // After a failure, what is assigned may be of neither state.
+        boolean trusted = assignedAll;
+        assignedAll = false;
         latest.forEach((name, dataset) -> {
-            if (!dataset.equals(before.get(name))) {
+            Dataset old = before.get(name);
+            if (!dataset.equals(old)) {
+                boolean same = old != null && old.getId() == dataset.getId();
                 assign(
                         dataset,
-                        before.containsKey(name) && withoutPlaces(dataset).equals(withoutPlaces(before.get(name))));
+                        same && trusted ? host.holder().unchanged(old, dataset) : _ -> false,
+                        same && withoutPlaces(dataset).equals(withoutPlaces(old)));
             }
         });
+        assignedAll = trusted;
         for (HostedReplica replica : List.copyOf(hosted.values())) {
             if (!assigned.containsKey(replica.id())) {
                 drop(replica);
@@ -184,14 +194,23 @@ public final class Replicas {
         publish();
     }
 
+    /** Leaves out what no store depends on. */
     private static Dataset withoutPlaces(Dataset dataset) {
-        return dataset.toBuilder().clearPlacements().clearUnchangedFrom().build();
+        return dataset.toBuilder()
+                .clearPlacements()
+                .clearUnchangedFrom()
+                .clearHorizon()
+                .build();
     }
 
     /** @param onlyMoved as after most changes in a large cluster, which then leave the stores as they are */
-    private void assign(Dataset dataset, boolean onlyMoved) {
-        for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
-            if (host.holder().holds(dataset, partition)) {
+    private void assign(Dataset dataset, IntPredicate unchanged, boolean onlyMoved) {
+        Map<ReplicaId, Dataset> own = replicasOf(assigned, dataset);
+        BitSet held = new BitSet();
+        own.keySet().forEach(id -> held.set(id.partition()));
+        own.clear();
+        for (int partition = 0, placed = Partitions.placed(dataset); partition < placed; partition++) {
+            if (unchanged.test(partition) ? held.get(partition) : host.holder().holds(dataset, partition)) {
                 assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
             }
         }
