@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -70,15 +71,22 @@ final class Network {
         return new Transport() {
             @Override
             public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+                BooleanSupplier losesStream = () -> (call.hasFetchStream() || call.hasPollStreams())
+                        && deafToStreams.contains(caller.machine.name());
                 boolean lost = (call.hasSyncState() && deafToControlState.contains(caller.machine.name()))
                         || (call.hasFetchBase() && deafToBases.contains(caller.machine.name()))
-                        || ((call.hasFetchStream() || call.hasPollStreams())
-                                && deafToStreams.contains(caller.machine.name()));
+                        || losesStream.getAsBoolean();
+                // A poll that is under way may wait for a long time.
                 CompletableFuture<Reply> reply = exchange(
                         caller,
                         address,
                         timeoutMs,
-                        listener -> lost ? new CompletableFuture<>() : listener.handle(call));
+                        listener -> lost
+                                ? new CompletableFuture<>()
+                                : listener.handle(call)
+                                        .thenCompose(answer -> losesStream.getAsBoolean()
+                                                ? new CompletableFuture<>()
+                                                : CompletableFuture.completedFuture(answer)));
                 reply.thenAccept(value -> streams.check(call, value));
                 if (TRACE_CALLS) {
                     reply.whenComplete(
