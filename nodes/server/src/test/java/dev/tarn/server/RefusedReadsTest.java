@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads that a server can't answer yet. */
@@ -51,7 +52,7 @@ class RefusedReadsTest {
     }
 
     /** A client takes OVERLOADED for a cutoff, and then keeps other reads back. */
-    @KnownBug(value = "H1947", failsWith = "what an idle server says")
+    @Test
     void aReadWhoseTimeEndsAsItWaitsForItsSessionIsNoSignOfAnOverload() {
         assertThat(readAheadOfTheServer(100)).isEqualTo("BEHIND");
         assertThat(readAheadOfTheServer(10)).as("what an idle server says").isNotEqualTo("OVERLOADED");

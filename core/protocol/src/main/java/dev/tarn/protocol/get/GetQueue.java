@@ -1,19 +1,15 @@
 package dev.tarn.protocol.get;
 
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The gets that one thread has read and not yet answered. Each tenant has a {@link Line}, and the one that has had least of the
- * thread's time goes next. So a quiet tenant waits for about one turn, and loud ones share the rest. A tenant is a dataset or a
- * popular prefix, since all reads of a prefix go to the same few servers however large the cluster is. Not thread-safe. See
- * journal/queue.md.
+ * thread's time goes next. So a quiet tenant waits for about one turn, and loud ones share the rest. Not thread-safe. See {@link Tenants}
+ * and journal/queue.md.
  */
 public final class GetQueue<G extends Line.Get> {
     /** For a get that isn't of one prefix. */
@@ -31,8 +27,6 @@ public final class GetQueue<G extends Line.Get> {
     /** Refusals get this share of the time that answers take, and as much again for each second that the oldest has waited. */
     private static final double REFUSING_SHARE = 0.4;
 
-    private static final int TENANTS_KEPT = 64;
-
     /** The thread that answers. A cutoff is as in {@link ServerLoad}. */
     public interface Worker<G> {
         long nowNanos();
@@ -46,14 +40,8 @@ public final class GetQueue<G extends Line.Get> {
         void flush();
     }
 
-    private final class Tenant {
-        /** They wait too, since refusing a tenfold load at once would leave no time to answer. */
-        final Queue<G> refused = new ArrayDeque<>();
-
-        final Line<G> line;
-        /** Null for a dataset. */
-        final @Nullable Long datasetOfPrefix;
-
+    /** Its refused gets wait too, since refusing a tenfold load at once would leave no time to answer. */
+    private final class Tenant extends Tenants.Tenant<G> {
         long usedNanos;
         long refusingNanos;
         /** How much has lately fitted in a turn. */
@@ -62,25 +50,13 @@ public final class GetQueue<G extends Line.Get> {
         boolean waits;
 
         Tenant(@Nullable Long datasetOfPrefix, long nowNanos) {
-            this.datasetOfPrefix = datasetOfPrefix;
-            line = new Line<>(refused::add, nowNanos);
-        }
-
-        int size() {
-            return line.size() + refused.size();
-        }
-
-        /** A client takes any cutoff that isn't of a prefix for the whole dataset's, so a prefix's replies say at least that. */
-        int datasetsCutoff(long nowNanos) {
-            Tenant dataset = datasetOfPrefix == null ? null : tenants.get(datasetOfPrefix);
-            return dataset == null || dataset.line.isCalm(nowNanos) ? 0 : dataset.line.cutoff();
+            super(datasetOfPrefix, nowNanos);
         }
     }
 
     private final Worker<G> worker;
-    private final Map<Long, Tenant> tenants = new HashMap<>();
+    private final Tenants<Tenant> tenants = new Tenants<>(Tenant::new);
     private final Queue<Tenant> waiting = new PriorityQueue<>(Comparator.comparingLong(tenant -> tenant.usedNanos));
-    private final RecentPrefixes recent = new RecentPrefixes();
     /** What the last tenant to go had used. One that has been away starts from there, and so saves nothing up. */
     private long floorNanos;
 
@@ -103,7 +79,7 @@ public final class GetQueue<G extends Line.Get> {
 
     /** Queues a get. Its prefix is a hash of the dataset and the prefix, or {@link #NO_PREFIX}. */
     public void add(G get, long datasetId, long prefix, long nowNanos) {
-        Tenant tenant = tenantOf(datasetId, prefix, nowNanos);
+        Tenant tenant = tenants.of(datasetId, prefix, nowNanos);
         tenant.line.add(get, nowNanos);
         if (!tenant.waits) {
             tenant.usedNanos = Math.max(tenant.usedNanos, floorNanos);
@@ -125,24 +101,6 @@ public final class GetQueue<G extends Line.Get> {
         }
     }
 
-    private Tenant tenantOf(long datasetId, long prefix, long nowNanos) {
-        recent.note(prefix);
-        Tenant known = prefix == NO_PREFIX ? null : tenants.get(prefix);
-        if (known != null && !known.line.isCalm(nowNanos)) {
-            return known;
-        }
-        boolean popular = prefix != NO_PREFIX && recent.isPopular(prefix);
-        Tenant tenant = popular ? known : tenants.get(datasetId);
-        if (tenant == null) {
-            if (tenants.size() >= TENANTS_KEPT) {
-                tenants.values().removeIf(old -> !old.waits && old.line.isCalm(nowNanos));
-            }
-            tenant = new Tenant(popular ? datasetId : null, nowNanos);
-            tenants.put(popular ? prefix : datasetId, tenant);
-        }
-        return tenant;
-    }
-
     /** Answers gets until the thread should look at its sockets. Returns the longest time for which one of them had waited. */
     public long work() {
         longestWaitNanos = 0;
@@ -157,7 +115,7 @@ public final class GetQueue<G extends Line.Get> {
                 nowNanos = worker.nowNanos();
                 // A longer turn was most likely paused, which is not its tenant's doing.
                 tenant.usedNanos += Math.min(2 * TURN_NANOS, nowNanos - beforeNanos + 1)
-                        * (tenant.datasetOfPrefix == null ? 1 : PREFIX_WEIGHT);
+                        * (tenant.isPrefix() ? PREFIX_WEIGHT : 1);
                 tenant.waits = tenant.size() > 0 && waiting.add(tenant);
                 calmAtNanos = tenant.waits ? calmAtNanos : Math.max(calmAtNanos, tenant.line.calmAtNanos());
             }
@@ -167,13 +125,13 @@ public final class GetQueue<G extends Line.Get> {
 
     /** Returns how long that took. */
     private long answerSome(Tenant tenant, long startNanos) {
-        int general = tenant.datasetsCutoff(startNanos);
+        int general = tenants.datasetsCutoff(tenant, startNanos);
         long work = 0;
         for (G get; work < tenant.workPerTurn && (get = tenant.line.poll(startNanos)) != null; work += get.work) {
             int own = tenant.line.cutoff();
             long waitedNanos = get.waitedNanos(startNanos);
             longestWaitNanos = Math.max(longestWaitNanos, waitedNanos);
-            worker.answer(get, waitedNanos, Math.max(own, general), tenant.datasetOfPrefix != null && own > general);
+            worker.answer(get, waitedNanos, Math.max(own, general), tenant.isPrefix() && own > general);
         }
         if (work == 0) {
             return 0;
@@ -199,7 +157,7 @@ public final class GetQueue<G extends Line.Get> {
                 : Math.min(0, tenant.refusingNanos)
                         + 1
                         + (long) (share * (double) Math.min(answeredNanos, 2 * TURN_NANOS));
-        int general = tenant.datasetsCutoff(nowNanos);
+        int general = tenants.datasetsCutoff(tenant, nowNanos);
         int own = tenant.line.cutoff();
         // A write is most of what a refusal costs, so they are sent in growing batches.
         for (int batch = 1; tenant.refusingNanos > 0 && !tenant.refused.isEmpty(); batch *= 2) {
@@ -207,7 +165,7 @@ public final class GetQueue<G extends Line.Get> {
                 worker.refuse(
                         tenant.refused.remove(),
                         Math.max(own, general),
-                        tenant.datasetOfPrefix != null && own > general);
+                        tenant.isPrefix() && own > general);
             }
             worker.flush();
             long beforeNanos = nowNanos;

@@ -40,8 +40,8 @@ public final class Line<G extends Line.Get> {
     public static class Get {
         public final int work;
 
-        final long timeoutNanos;
         final @Nullable Object connection;
+        long timeoutNanos;
         int priority;
         long joinedNanos;
 
@@ -55,6 +55,11 @@ public final class Line<G extends Line.Get> {
             work = keys + WORK_PER_GET;
             this.priority = priority;
             timeoutNanos = timeoutMs * 1_000_000L;
+        }
+
+        /** Shortens its wait by what its answer will take. That is a guess from other gets, so a quarter is always left. */
+        public void leaveTimeToWork(long nanos) {
+            timeoutNanos = Math.max(timeoutNanos / 4, timeoutNanos - nanos);
         }
 
         /** For how long it has been in its line. */

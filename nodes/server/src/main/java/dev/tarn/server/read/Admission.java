@@ -117,10 +117,7 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
             return;
         }
         bytes -= get.request.readableBytes();
-        String cause = ofPrefix
-                ? "These keys' prefix is read so often that it holds up other reads, so it is limited"
-                : "The server has more reads than it can finish";
-        get.exchange.fail(meters.shed(cause, cutoff, ofPrefix));
+        get.exchange.fail(meters.shed(cutoff, ofPrefix));
     }
 
     @Override

@@ -2,14 +2,12 @@ package dev.tarn.server.read;
 
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.protocol.get.Line;
+import dev.tarn.protocol.get.Tenants;
 import dev.tarn.server.rows.LargeMerges;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,14 +16,17 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares memory and threads among the reads that have left the network thread, so that no dataset has them all. A read waits in its
- * lane until that has a place for it, and the server has room for its {@link Claim}. Large reads take turns instead.
+ * Shares memory and threads among the reads that have left the network thread, so that no dataset has them all. Each dataset has a lane
+ * for each tier, in which its {@link Tenants} take turns. A read waits in its tenant's {@link Line} until the lane has a place for it,
+ * and the server has room for its {@link Claim}, or a turn if it is large. There is no other queue, so every overload sets a cutoff.
  */
 final class AsideReads {
     static final int THREADS = LargeMerges.READ_THREADS;
 
     /** For the copies of requests. */
     private static final long WAITING_BYTES = 16 << 20;
+
+    private static final int SMOOTHING = 8;
 
     /** The memory, on the heap and off it, that a read holds from its start until it is done. */
     static final class Claim {
@@ -39,174 +40,152 @@ final class AsideReads {
         }
     }
 
-    /** Must not throw, and must run {@code done} once, on any thread. */
-    @FunctionalInterface
-    interface Read {
-        void start(Runnable done);
-    }
-
-    /** A read of the disk lane. Exactly one of its methods is called. */
-    abstract static class DiskRead extends Line.Get {
+    /** Exactly one of its methods is called, and must not throw. */
+    abstract static class Read extends Line.Get {
         private final Claim claim;
+        private final long prefix;
         private final Executor networkThread;
 
-        DiskRead(Claim claim, int keys, int priority, int timeoutMs, Executor networkThread) {
+        /** @param prefix as for {@link Tenants#of} */
+        Read(Claim claim, long prefix, int keys, int priority, int timeoutMs, Executor networkThread) {
             super(keys, priority, timeoutMs);
             this.claim = claim;
+            this.prefix = prefix;
             this.networkThread = networkThread;
         }
 
-        /** As {@link Read#start}. */
-        abstract void start(long waitedNanos, int cutoff, Runnable done);
+        /** Must run {@code done} once, on any thread. */
+        abstract void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done);
 
-        abstract void refuse(int cutoff);
+        abstract void refuse(int cutoff, boolean ofPrefix);
     }
 
-    /** One dataset's reads of one tier. Its methods need the lock, and what they add to {@code starts} must run without it. */
-    private abstract class Lane {
-        final long datasetId;
-        final ReadTier tier;
-        int running;
+    private static final class Tenant extends Tenants.Tenant<Read> {
+        /** How long its latest reads took once they had started. */
+        long usualNanos;
 
-        Lane(long datasetId, ReadTier tier) {
-            this.datasetId = datasetId;
-            this.tier = tier;
-        }
-
-        abstract void startWhatFits(List<Runnable> starts);
-
-        /** For a lane in which a read waits. */
-        final boolean mayStart() {
-            if (running == tier.readsPerDataset) {
-                return false;
-            }
-            if (tier == ReadTier.LARGE || memory.hasRoom(datasetId)) {
-                return true;
-            }
-            awaitingRoom.add(this);
-            return false;
-        }
-
-        final void begin(Claim claim) {
-            running++;
-            if (tier != ReadTier.LARGE) {
-                memory.take(datasetId, claim.bytes);
-            }
-        }
-
-        /** The room goes first to the lanes that have waited for it. */
-        final void end(Claim claim, List<Runnable> starts) {
-            running--;
-            if (tier != ReadTier.LARGE) {
-                memory.give(datasetId, claim.bytes);
-                for (int left = awaitingRoom.size(); left > 0; left--) {
-                    awaitingRoom.removeFirst().startWhatFits(starts);
-                }
-            }
-            startWhatFits(starts);
-        }
-    }
-
-    /** Reads of the disk wait apart from the network thread, whose own queue then sees no overload. */
-    private final class Disk extends Lane {
-        final Queue<DiskRead> refused = new ArrayDeque<>();
-        final Line<DiskRead> line = new Line<>(refused::add, clock.getAsLong());
-
-        Disk(long datasetId) {
-            super(datasetId, ReadTier.DISK);
-        }
-
-        @Override
-        void startWhatFits(List<Runnable> starts) {
-            startWhatFits(starts, null);
-        }
-
-        void startWhatFits(List<Runnable> starts, @Nullable DiskRead onItsThread) {
-            long nowNanos = clock.getAsLong();
-            while (line.size() > 0 && mayStart()) {
-                DiskRead read = line.poll(nowNanos);
-                if (read != null) {
-                    begin(read.claim);
-                    queuedAtDisk.decrementAndGet();
-                    int cutoff = line.cutoff();
-                    Runnable start = () -> read.start(read.waitedNanos(nowNanos), cutoff, () -> onEnd(read, nowNanos));
-                    starts.add(read.equals(onItsThread) ? start : () -> read.networkThread.execute(start));
-                }
-            }
-            while (!refused.isEmpty()) {
-                DiskRead read = refused.remove();
-                int cutoff = line.cutoff();
-                queuedAtDisk.decrementAndGet();
-                read.networkThread.execute(() -> read.refuse(cutoff));
-            }
-        }
-
-        private void onEnd(DiskRead read, long startNanos) {
-            locked(starts -> {
-                long nowNanos = clock.getAsLong();
-                line.noteEnd(read.work, nowNanos);
-                if (line.size() == 0) {
-                    line.noteCalmShare(read.work, (double) (nowNanos - startNanos) / tier.readsPerDataset);
-                }
-                end(read.claim, starts);
-            });
+        Tenant(@Nullable Long datasetOfPrefix, long nowNanos) {
+            super(datasetOfPrefix, nowNanos);
         }
     }
 
     private record Owner(long datasetId, ReadTier tier) {}
 
-    private record Queued(Claim claim, Read read) {}
+    /** One dataset's reads of one tier. Its methods need the lock, and what they add to {@code starts} must run without it. */
+    private final class Lane {
+        private final long datasetId;
+        private final ReadTier tier;
+        private final Tenants<Tenant> tenants = new Tenants<>(Tenant::new);
+        /** Those whose lines aren't empty, in the order of their turns. */
+        private final SequencedSet<Tenant> waiting = new LinkedHashSet<>();
 
-    /** Each of its reads queues for a thread anew, behind those of other datasets. */
-    private final class Backlog extends Lane {
-        final Queue<Queued> reads = new ArrayDeque<>();
+        private int running;
 
-        Backlog(Owner owner) {
-            super(owner.datasetId, owner.tier);
+        Lane(Owner owner) {
+            datasetId = owner.datasetId;
+            tier = owner.tier;
         }
 
-        @Override
-        void startWhatFits(List<Runnable> starts) {
-            while (!reads.isEmpty() && mayStart()) {
-                Queued next = reads.remove();
-                begin(next.claim);
-                Runnable task = () -> next.read.start(() -> onEnd(next.claim));
-                Runnable start = () -> threads.execute(task);
-                if (tier != ReadTier.LARGE) {
-                    starts.add(start);
-                } else if (largeTurns > 0) {
-                    largeTurns--;
-                    starts.add(start);
-                } else {
-                    awaitingTurn.add(start);
+        void add(Read read, List<Runnable> starts) {
+            long nowNanos = clock.getAsLong();
+            Tenant tenant = tenants.of(datasetId, read.prefix, nowNanos);
+            countQueued(1);
+            read.leaveTimeToWork(tenant.usualNanos);
+            tenant.line.add(read, nowNanos);
+            refuseAll(tenant, nowNanos, starts);
+            if (tenant.line.size() > 0) {
+                waiting.add(tenant);
+            }
+            startWhatFits(read, nowNanos, starts);
+        }
+
+        /** @param added the read whose network thread this is */
+        private void startWhatFits(@Nullable Read added, long nowNanos, List<Runnable> starts) {
+            while (!waiting.isEmpty() && running < tier.readsPerDataset) {
+                if (tier == ReadTier.LARGE ? largeTurns == 0 : !memory.hasRoom(datasetId)) {
+                    awaitingRoom.add(this);
+                    return;
+                }
+                awaitingRoom.remove(this);
+                Tenant tenant = waiting.removeFirst();
+                Read read = tenant.line.poll(nowNanos);
+                if (read != null) {
+                    Runnable start = begin(tenant, read, nowNanos);
+                    Executor thread = tier == ReadTier.DISK ? read.networkThread : threads;
+                    starts.add(tier == ReadTier.DISK && read.equals(added) ? start : () -> thread.execute(start));
+                }
+                refuseAll(tenant, nowNanos, starts);
+                if (tenant.line.size() > 0) {
+                    waiting.add(tenant);
                 }
             }
         }
 
-        private void onEnd(Claim claim) {
-            locked(starts -> {
-                if (tier == ReadTier.LARGE && awaitingTurn.isEmpty()) {
-                    largeTurns++;
-                } else if (tier == ReadTier.LARGE) {
-                    starts.add(awaitingTurn.remove());
-                }
-                end(claim, starts);
-                if (running == 0 && reads.isEmpty()) {
-                    backlogs.remove(new Owner(datasetId, tier));
-                }
-            });
+        private Runnable begin(Tenant tenant, Read read, long nowNanos) {
+            countQueued(-1);
+            running++;
+            if (tier == ReadTier.LARGE) {
+                largeTurns--;
+            } else {
+                memory.take(datasetId, read.claim.bytes);
+            }
+            int own = tenant.line.cutoff();
+            int general = tenants.datasetsCutoff(tenant, nowNanos);
+            return () -> read.start(
+                    read.waitedNanos(nowNanos),
+                    Math.max(own, general),
+                    tenant.isPrefix() && own > general,
+                    () -> locked(starts -> end(tenant, read, nowNanos, starts)));
+        }
+
+        private void refuseAll(Tenant tenant, long nowNanos, List<Runnable> starts) {
+            while (!tenant.refused.isEmpty()) {
+                Read read = tenant.refused.remove();
+                countQueued(-1);
+                int own = tenant.line.cutoff();
+                int general = tenants.datasetsCutoff(tenant, nowNanos);
+                Runnable refuse = () -> read.refuse(Math.max(own, general), tenant.isPrefix() && own > general);
+                starts.add(tier == ReadTier.DISK ? () -> read.networkThread.execute(refuse) : refuse);
+            }
+        }
+
+        /** The room goes first to the lanes that have waited for it. */
+        private void end(Tenant tenant, Read read, long startNanos, List<Runnable> starts) {
+            long nowNanos = clock.getAsLong();
+            tenant.line.noteEnd(read.work, nowNanos);
+            if (tenant.line.size() == 0) {
+                tenant.line.noteCalmShare(read.work, (double) (nowNanos - startNanos) / tier.readsPerDataset);
+            }
+            // A read of the disk tier is brief unless the disk stalls, which says nothing of the next.
+            tenant.usualNanos += tier == ReadTier.DISK ? 0 : (nowNanos - startNanos - tenant.usualNanos) / SMOOTHING;
+            running--;
+            if (tier == ReadTier.LARGE) {
+                largeTurns++;
+            } else {
+                memory.give(datasetId, read.claim.bytes);
+            }
+            for (Lane lane : List.copyOf(awaitingRoom)) {
+                lane.startWhatFits(null, nowNanos, starts);
+            }
+            startWhatFits(null, nowNanos, starts);
+        }
+
+        private void countQueued(int change) {
+            if (tier == ReadTier.DISK) {
+                queuedAtDisk.addAndGet(change);
+            }
         }
     }
 
     private final Executor threads;
-    private final Map<Owner, Backlog> backlogs = new HashMap<>();
     private final Shares requests = new Shares(WAITING_BYTES);
     private final Shares memory;
+    /** In the order in which they began to wait, or last started a read. */
     private final SequencedSet<Lane> awaitingRoom = new LinkedHashSet<>();
-    private final Queue<Runnable> awaitingTurn = new ArrayDeque<>();
-    private final Map<Long, Disk> disks = CacheBuilder.newBuilder()
-            .maximumSize(Quotas.MAX_DATASETS)
-            .<Long, Disk>build()
+
+    private final Map<Owner, Lane> lanes = CacheBuilder.newBuilder()
+            .maximumSize((long) Quotas.MAX_DATASETS * ReadTier.values().length)
+            .<Owner, Lane>build()
             .asMap();
     private final AtomicInteger queuedAtDisk = new AtomicInteger();
     private final LongSupplier clock;
@@ -247,25 +226,12 @@ final class AsideReads {
         return fits;
     }
 
-    void run(Claim claim, ReadTier tier, Read read) {
-        locked(starts -> {
-            Backlog backlog = backlogs.computeIfAbsent(new Owner(claim.datasetId, tier), Backlog::new);
-            backlog.reads.add(new Queued(claim, read));
-            backlog.startWhatFits(starts);
-        });
-    }
-
     /**
-     * Starts a read of the disk lane on this thread, or after a wait in the queue on its own network thread. All of their
-     * work is thus on the threads that rest in an overload.
+     * Starts a read now or after a wait, or refuses it. One of the disk tier starts on this thread, or else on its own network thread.
+     * All of their work is thus on the threads that rest in an overload.
      */
-    void runAtDisk(DiskRead read) {
-        locked(starts -> {
-            queuedAtDisk.incrementAndGet();
-            Disk disk = disks.computeIfAbsent(read.claim.datasetId, Disk::new);
-            disk.line.add(read, clock.getAsLong());
-            disk.startWhatFits(starts, read);
-        });
+    void run(ReadTier tier, Read read) {
+        locked(starts -> lanes.computeIfAbsent(new Owner(read.claim.datasetId, tier), Lane::new).add(read, starts));
     }
 
     boolean hasQueueAtDisk() {

@@ -124,6 +124,11 @@ final class BatchRead {
         return hash == prefixHash(request.count() - 1) ? hash + request.datasetId() : GetQueue.NO_PREFIX;
     }
 
+    /** The {@link #prefix} of a request that has been admitted. */
+    long admittedPrefix() {
+        return request.view() instanceof View.Rows && list != null ? list.prefix : prefix();
+    }
+
     private long prefixHash(int key) {
         return source().placement().prefixHash(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
     }
@@ -168,6 +173,7 @@ final class BatchRead {
     private void admitPrefix(long nowMs) {
         list = list == null ? new ListRead() : list;
         list.begin(request, source().placement());
+        list.prefix = prefix();
         int partition =
                 source().placement().partition(request.keyBytes(), request.keyOffset(0), request.keyLength(0), 0);
         Held held = partitions.find(source(), partition, request.version(), nowMs);

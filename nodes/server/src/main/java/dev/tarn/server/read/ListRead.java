@@ -34,6 +34,10 @@ final class ListRead {
     private final ListedKeys keys = candidates.keys;
     private final ByteBuf scratch = Unpooled.buffer();
     private final BitSet absent = new BitSet();
+
+    /** As {@link BatchRead#prefix} gave it before the candidates took the prefix's place. */
+    long prefix;
+
     private @Nullable Outcome refusal;
     private @Nullable Postponed postponed;
 
@@ -84,7 +88,7 @@ final class ListRead {
                         && keys.count() > QUICKLY_RANKED
                         && request.view() instanceof View.Rows rows
                         && rows.isRanked()) {
-                    throw new Postponed(ReadTier.WAITING);
+                    throw new Postponed(tier == ReadTier.DISK ? ReadTier.WAITING : ReadTier.RANKING);
                 }
                 request.replacePrefix(keys);
                 return true;
@@ -189,7 +193,7 @@ final class ListRead {
             boolean same = isRow(out, at) && RowsCodec.positionAt(out, at) == rankedAt[key];
             if (!same && refusal == null) {
                 // The row has changed since it was ranked, and might now be out of order.
-                throw new Postponed(tier == ReadTier.LARGE ? tier : ReadTier.WAITING);
+                throw new Postponed(tier.mustNotWait() ? ReadTier.WAITING : tier);
             }
         }
         return rows.length;

@@ -31,11 +31,11 @@ final class LoadReport {
                 : new LoadReport(cutoff, ofPrefix, waitedNanos, null);
     }
 
-    /** Adds what a second line says: its wait, and its cutoff for the whole dataset if that is higher. */
-    LoadReport after(int other, long waitedNanos) {
+    /** Adds what a second line says: its wait, and its cutoff if that is higher. */
+    LoadReport after(int other, boolean otherOfPrefix, long waitedNanos) {
         // A traced read's own clock counts that wait.
         queueNanos += clock == null ? waitedNanos : 0;
-        ofPrefix &= cutoff > other;
+        ofPrefix = (ofPrefix && cutoff > other) || (otherOfPrefix && other >= cutoff);
         cutoff = Math.max(cutoff, other);
         return this;
     }

@@ -48,6 +48,14 @@ final class ReadMeters {
         return new ShedException(cause, cutoff, ofPrefix);
     }
 
+    /** Counts a line's refusal. */
+    ShedException shed(int cutoff, boolean ofPrefix) {
+        String cause = ofPrefix
+                ? "These keys' prefix is read so often that it holds up other reads, so it is limited"
+                : "The server has more reads than it can finish";
+        return shed(cause, cutoff, ofPrefix);
+    }
+
     long keysRead() {
         return (long) keys.count();
     }

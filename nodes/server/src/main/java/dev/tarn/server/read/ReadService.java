@@ -206,30 +206,33 @@ public final class ReadService implements GetService {
 
     /** False if the read can be answered now. */
     private boolean admitOrSetAside(BatchRead read, ReadGroup group) {
-        long startNanos = group.startNanos;
         try {
             read.admit(group.startMs);
         } catch (Postponed e) {
-            postpone(read, e.lane, startNanos);
+            postpone(read, e.lane, group);
             return true;
         }
         if (read.isAhead() && read.waitMs() > 0) {
-            Aside aside = new Aside(read);
+            Aside aside = new Aside(read, group);
             waiting.add(
                     read.awaited(),
                     Math.min(read.waitMs(), MAX_WAIT_MS),
                     () -> aside.answer(ReadTier.WAITING, meters.nanoTime()));
         } else if (read.isCold()) {
-            postpone(read, read.hasColdIndex() ? ReadTier.WAITING : ReadTier.DISK, startNanos);
+            postpone(read, read.hasColdIndex() ? ReadTier.WAITING : ReadTier.DISK, group);
         } else {
             return false;
         }
         return true;
     }
 
-    private void postpone(BatchRead read, ReadTier lane, long startNanos) {
+    private void postpone(BatchRead read, ReadTier lane, ReadGroup from) {
         try {
-            new Aside(read).answer(lane, startNanos);
+            // A list whose rows keep changing would start over for ever.
+            if (lane == from.lane && loop.nowMs() - from.startMs > read.timeoutMs()) {
+                throw shed("The read's time ran out while its rows kept changing");
+            }
+            new Aside(read, from).answer(lane, from.startNanos);
         } catch (TarnException e) {
             read.exchange().fail(e);
         }
@@ -242,7 +245,7 @@ public final class ReadService implements GetService {
         long bytes = 0;
         for (int member = 0; member < group.size(); member++) {
             BatchRead read = group.get(member);
-            if (reply(read, group.startNanos, nowMs)) {
+            if (reply(read, group, nowMs)) {
                 requests++;
                 keys += read.keys();
                 bytes += read.replyBytes();
@@ -257,14 +260,14 @@ public final class ReadService implements GetService {
     }
 
     /** False if the read failed, or was set aside. */
-    private boolean reply(BatchRead read, long startNanos, long nowMs) {
+    private boolean reply(BatchRead read, ReadGroup group, long nowMs) {
         try {
             ByteBuf reply = read.answer(nowMs);
             quotas.charge(read.dataset(), read.isHandover() ? 0 : read.keys(), read.replyBytes());
             read.exchange().reply(reply);
             return true;
         } catch (Postponed e) {
-            postpone(read, e.lane, startNanos);
+            postpone(read, e.lane, group);
             return false;
         } catch (RuntimeException e) {
             read.exchange().fail(TarnException.from(e));
@@ -282,23 +285,25 @@ public final class ReadService implements GetService {
         private final ByteBuf request;
         private final Exchange exchange;
         private final long datasetId;
+        private final long arrivedMs;
         private final long deadlineMs;
         private final long charge;
         private final int priority;
-        private final int timeoutMs;
+        private final long prefix;
         private final int keys;
         private final AsideReads.Claim claim;
         private @Nullable LoadReport load;
 
-        Aside(BatchRead read) {
+        Aside(BatchRead read, ReadGroup from) {
             request = read.withdraw();
             exchange = read.exchange();
             load = read.load;
             datasetId = read.dataset().getId();
             keys = read.keys();
             priority = read.priority();
-            timeoutMs = read.timeoutMs();
-            deadlineMs = loop.nowMs() + timeoutMs;
+            prefix = read.admittedPrefix();
+            arrivedMs = from.startMs - from.waitedNanos / 1_000_000;
+            deadlineMs = arrivedMs + read.timeoutMs();
             charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
             claim = new AsideReads.Claim(datasetId, heapBytes(keys) + (read.isCold() ? ColdBatch.heldBytes(keys) : 0));
             if (!asideReads.reserve(datasetId, charge)) {
@@ -312,9 +317,33 @@ public final class ReadService implements GetService {
         }
 
         void answer(ReadTier lane, long startNanos) {
-            AsideReads.Read read = done -> {
+            asideReads.run(lane, new InLane(lane, startNanos));
+        }
+
+        private final class InLane extends AsideReads.Read {
+            private final ReadTier lane;
+            private final long startNanos;
+
+            InLane(ReadTier lane, long startNanos) {
+                super(
+                        claim,
+                        prefix,
+                        keys,
+                        priority,
+                        Math.clamp(deadlineMs - loop.nowMs(), 0, Integer.MAX_VALUE),
+                        exchange.isOnItsThread() ? exchange::resume : mayBlock);
+                this.lane = lane;
+                this.startNanos = startNanos;
+            }
+
+            @Override
+            void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
+                load = load == null
+                        ? LoadReport.of(priority, cutoff, ofPrefix, waitedNanos)
+                        : load.after(cutoff, ofPrefix, waitedNanos);
                 ReadGroup group = requireNonNullElseGet(spareGroups.pollFirst(), newGroup);
                 group.startNanos = startNanos;
+                group.startMs = arrivedMs;
                 group.lane = lane;
                 try {
                     fetch(group, () -> end(group, done));
@@ -326,41 +355,19 @@ public final class ReadService implements GetService {
                     clear(group, done);
                     asideReads.release(datasetId, charge);
                 }
-            };
-            if (lane == ReadTier.DISK) {
-                asideReads.runAtDisk(new AtDisk(read));
-            } else {
-                asideReads.run(claim, lane, read);
-            }
-        }
-
-        private final class AtDisk extends AsideReads.DiskRead {
-            private final AsideReads.Read read;
-
-            AtDisk(AsideReads.Read read) {
-                super(claim, keys, priority, timeoutMs, exchange.isOnItsThread() ? exchange::resume : mayBlock);
-                this.read = read;
             }
 
             @Override
-            void start(long waitedNanos, int cutoff, Runnable done) {
-                load = load == null
-                        ? LoadReport.of(priority, cutoff, false, waitedNanos)
-                        : load.after(cutoff, waitedNanos);
-                read.start(done);
-            }
-
-            @Override
-            void refuse(int cutoff) {
+            void refuse(int cutoff, boolean ofPrefix) {
                 asideReads.release(datasetId, charge);
-                exchange.fail(meters.shed("The server's disk has more reads than it can finish", cutoff, false));
+                exchange.fail(
+                        lane == ReadTier.DISK && !ofPrefix
+                                ? meters.shed("The server's disk has more reads than it can finish", cutoff, false)
+                                : meters.shed(cutoff, ofPrefix));
             }
         }
 
         private void fetch(ReadGroup group, Runnable then) {
-            if (loop.nowMs() > deadlineMs) {
-                throw shed("The read's time ran out while it waited");
-            }
             BatchRead read = group.add();
             read.parse(request.duplicate(), exchange);
             read.load = load;

@@ -9,6 +9,8 @@ enum ReadTier {
     NETWORK(8 << 20, 0, ColdPagePolicy.SKIP),
     /** Reads files that are not in memory, and holds no thread while the disk works. */
     DISK(2 << 20, 64, ColdPagePolicy.SKIP),
+    /** Ranks a long list that is in memory. More of them than cores would only make each take longer. */
+    RANKING(8 << 20, Math.min(12, Runtime.getRuntime().availableProcessors()), ColdPagePolicy.LOAD),
     /** Has waited for its session, or waits for the disk on a thread, as one look-up leads to the next. */
     WAITING(8 << 20, 12, ColdPagePolicy.LOAD),
     /** Goes through many bytes, which takes a core for long. */

@@ -1,7 +1,10 @@
 package dev.tarn.server.read;
 
+import static dev.tarn.protocol.get.GetQueue.NO_PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.server.read.AsideReads.Claim;
 import java.util.ArrayDeque;
@@ -10,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,10 +41,10 @@ class AsideReadsTest {
         AsideReads few = new AsideReads(threads::add, 1L << 30, () -> 0);
         List<Integer> order = new ArrayList<>();
         for (int dataset : List.of(1, 1, 1, 2, 3)) {
-            few.run(new Claim(dataset, 0), ReadTier.LARGE, done -> {
+            few.run(ReadTier.LARGE, read(new Claim(dataset, 0), done -> {
                 order.add(dataset);
                 done.run();
-            });
+            }));
         }
         while (!threads.isEmpty()) {
             assertThat(threads).as("large reads at once").hasSize(1);
@@ -53,15 +57,15 @@ class AsideReadsTest {
     void aBacklogOfLargeReadsDelaysAnotherDatasetByTwoOfThem() {
         List<Integer> order = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
-            reads.run(new Claim(1, 0), ReadTier.LARGE, done -> {
+            reads.run(ReadTier.LARGE, read(new Claim(1, 0), done -> {
                 order.add(1);
                 done.run();
-            });
+            }));
         }
-        reads.run(new Claim(2, 0), ReadTier.LARGE, done -> {
+        reads.run(ReadTier.LARGE, read(new Claim(2, 0), done -> {
             order.add(2);
             done.run();
-        });
+        }));
         assertThat(threads).hasSize(3);
         while (!threads.isEmpty()) {
             threads.remove().run();
@@ -74,15 +78,15 @@ class AsideReadsTest {
         AsideReads small = new AsideReads(Runnable::run, 256 << 20, () -> 0);
         Queue<Runnable> running = new ArrayDeque<>();
         for (int i = 0; i < 100; i++) {
-            small.runAtDisk(heldIn(running, new Claim(1, 8 << 20)));
-            small.run(new Claim(1, 8 << 20), ReadTier.WAITING, running::add);
+            small.run(ReadTier.DISK, heldIn(running, new Claim(1, 8 << 20)));
+            small.run(ReadTier.WAITING, heldIn(running, new Claim(1, 8 << 20)));
         }
         assertThat(running).hasSize(4);
-        small.runAtDisk(heldIn(running, new Claim(2, 8 << 20)));
+        small.run(ReadTier.DISK, heldIn(running, new Claim(2, 8 << 20)));
         assertThat(running).hasSize(5);
 
         for (int dataset = 3; dataset < 100; dataset++) {
-            small.runAtDisk(heldIn(running, new Claim(dataset, 8 << 20)));
+            small.run(ReadTier.DISK, heldIn(running, new Claim(dataset, 8 << 20)));
         }
         int ended = 0;
         for (; !running.isEmpty(); ended++) {
@@ -98,28 +102,32 @@ class AsideReadsTest {
         Queue<Runnable> running = new ArrayDeque<>();
         Claim first = new Claim(1, 1 << 20);
         Claim second = new Claim(1, 1 << 20);
-        small.runAtDisk(heldIn(running, second));
-        small.runAtDisk(heldIn(running, first));
+        small.run(ReadTier.DISK, heldIn(running, second));
+        small.run(ReadTier.DISK, heldIn(running, first));
         assertThat(small.raise(first, 40 << 20)).isTrue();
         assertThat(small.raise(second, 40 << 20)).isFalse();
 
         running.remove().run();
-        small.runAtDisk(heldIn(running, second));
+        small.run(ReadTier.DISK, heldIn(running, second));
         assertThat(running).hasSize(1);
         running.remove().run();
         assertThat(running).hasSize(1);
         assertThat(small.raise(second, 40 << 20)).isTrue();
     }
 
-    private static AsideReads.DiskRead heldIn(Queue<Runnable> running, Claim claim) {
-        return new AsideReads.DiskRead(claim, 1, Priority.NONE, 1000, Runnable::run) {
+    private static AsideReads.Read heldIn(Queue<Runnable> running, Claim claim) {
+        return read(claim, running::add);
+    }
+
+    private static AsideReads.Read read(Claim claim, Consumer<Runnable> job) {
+        return new AsideReads.Read(claim, NO_PREFIX, 1, Priority.NONE, 1000, Runnable::run) {
             @Override
-            void start(long waitedNanos, int cutoff, Runnable done) {
-                running.add(done);
+            void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
+                job.accept(done);
             }
 
             @Override
-            void refuse(int cutoff) {
+            void refuse(int cutoff, boolean ofPrefix) {
                 throw new AssertionError("The read was refused");
             }
         };
@@ -137,9 +145,9 @@ class AsideReadsTest {
         for (nowNanos = 0; nowNanos < 12_000_000_000L; nowNanos += 50_000) {
             if (random.nextInt(20_000) < readsPerSecond) {
                 int priority = Priority.draw(random.nextInt());
-                reads.runAtDisk(new AsideReads.DiskRead(new Claim(1, 64 << 10), 1, priority, 200, Runnable::run) {
+                reads.run(ReadTier.DISK, new AsideReads.Read(new Claim(1, 64 << 10), NO_PREFIX, 1, priority, 200, Runnable::run) {
                     @Override
-                    void start(long waitedNanos, int cutoff, Runnable done) {
+                    void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
                         if (random.nextInt(100) < cachedPercent) {
                             cached.add(done);
                         } else {
@@ -149,7 +157,7 @@ class AsideReadsTest {
                     }
 
                     @Override
-                    void refuse(int cutoff) {
+                    void refuse(int cutoff, boolean ofPrefix) {
                         throw new AssertionError("A read was refused");
                     }
                 });
@@ -165,6 +173,74 @@ class AsideReadsTest {
         assertThat(Collections.max(cutoffs)).isZero();
     }
 
+    /**
+     * The reads that are under way share two cores. Clients keep back what is below the latest cutoff. A quiet dataset and a quiet
+     * prefix each ask for a fiftieth of the peak.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        "RANKING, 5, 200, 2", "RANKING, 5, 1000, 10", "RANKING, 40, 1000, 2", "WAITING, 1, 100, 2", "WAITING, 5, 200, 3",
+        "WAITING, 40, 1000, 10", "LARGE, 20, 200, 2", "LARGE, 300, 2000, 2", "LARGE, 100, 10000, 10", "DISK, 1, 200, 3"
+    })
+    void anOverloadOfAnyTierIsAnsweredAtNearlyThePeakAndSparesTheQuiet(
+            ReadTier tier, int costMs, int timeoutMs, int times) {
+        long loudPrefix = 7;
+        class Running {
+            double leftMs = costMs;
+            Runnable end = () -> {};
+        }
+        AsideReads lanes = new AsideReads(Runnable::run, 8L << 30, () -> nowNanos);
+        Random random = new Random(1);
+        List<Running> running = new ArrayList<>();
+        Multiset<String> asked = HashMultiset.create();
+        Multiset<String> answered = HashMultiset.create();
+        int cores = Math.min(2, tier.readsPerDataset);
+        int[] told = {0};
+        double stepMs = costMs / 50.0;
+        int steps = 100_000;
+        for (int step = 0; step < steps || !running.isEmpty(); step++) {
+            nowNanos = (long) (step * stepMs * 1e6);
+            double chance = random.nextDouble() * 50 / cores;
+            String who = chance < 0.02 ? "dataset" : chance < 0.04 ? "prefix" : "loud";
+            int priority = Priority.draw(random.nextInt());
+            told[0] = running.isEmpty() ? 0 : told[0];
+            if (step < steps && chance < times && (!who.equals("loud") || priority >= told[0])) {
+                asked.add(who);
+                long deadlineNanos = nowNanos + timeoutMs * 1_000_000L;
+                Claim claim = new Claim(who.equals("dataset") ? 2 : 1, 1 << 10);
+                long prefix = who.equals("loud") ? loudPrefix : 8;
+                lanes.run(tier, new AsideReads.Read(claim, prefix, 0, priority, timeoutMs, Runnable::run) {
+                    @Override
+                    void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
+                        Running read = new Running();
+                        read.end = () -> {
+                            refuse(cutoff, ofPrefix);
+                            answered.add(who, nowNanos <= deadlineNanos ? 1 : 0);
+                            done.run();
+                        };
+                        running.add(read);
+                    }
+
+                    @Override
+                    void refuse(int cutoff, boolean ofPrefix) {
+                        told[0] = who.equals("loud") ? cutoff : told[0];
+                    }
+                });
+            }
+            double shareMs = stepMs * Math.min(1, (double) cores / running.size());
+            for (Running read : List.copyOf(running)) {
+                read.leftMs -= shareMs;
+                if (read.leftMs < stepMs / 100) {
+                    running.remove(read);
+                    read.end.run();
+                }
+            }
+        }
+        assertThat(answered.size()).isGreaterThan(steps / 50 * cores * 85 / 100);
+        assertThat(answered.count("dataset")).isEqualTo(asked.count("dataset"));
+        assertThat(answered.count("prefix")).isEqualTo(asked.count("prefix"));
+    }
+
     /** The disk takes 10,000 reads a second, and gets 30,000 from clients that keep nothing back. */
     @Test
     void anOverloadedDiskStaysBusyWithAShortQueueAndSaysSo() {
@@ -175,11 +251,11 @@ class AsideReadsTest {
         for (int arrived = 0; arrived < 120_000; arrived++) {
             nowNanos = arrived * 100_000L / 3;
             boolean counts = arrived >= 60_000;
-            reads.runAtDisk(
-                    new AsideReads.DiskRead(
-                            new Claim(1, 64 << 10), 1, Priority.draw(random.nextInt()), 100, Runnable::run) {
+            reads.run(ReadTier.DISK, 
+                    new AsideReads.Read(
+                            new Claim(1, 64 << 10), NO_PREFIX, 1, Priority.draw(random.nextInt()), 100, Runnable::run) {
                         @Override
-                        void start(long waitedNanos, int cutoff, Runnable done) {
+                        void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
                             atDisk.add(done);
                             if (counts) {
                                 waits.add(waitedNanos);
@@ -188,7 +264,7 @@ class AsideReadsTest {
                         }
 
                         @Override
-                        void refuse(int cutoff) {
+                        void refuse(int cutoff, boolean ofPrefix) {
                             assertThat(cutoff).isPositive();
                         }
                     });

@@ -3,7 +3,6 @@ package dev.tarn.server.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -110,7 +109,7 @@ class RankedListOverloadTest {
         assertThat(answeredInTime).filteredOn(QUIET::equals).hasSize(2 * SECONDS);
     }
 
-    @KnownBug(value = "H1929", failsWith = "the lists that were answered in time")
+    @Test
     void twiceThePeakIsAnsweredAtNearlyThePeak() {
         offer(2 * PEAK);
         assertThat(answeredInTime.size())
@@ -118,7 +117,7 @@ class RankedListOverloadTest {
                 .isGreaterThan(PEAK * SECONDS * 3 / 4);
     }
 
-    @KnownBug(value = "H1929", failsWith = "the quiet prefix's lists")
+    @Test
     void anOverloadOfOnePrefixFailsNoListOfAnother() {
         offer(2 * PEAK);
         assertThat(answeredInTime.stream().filter(QUIET::equals).count())
