@@ -319,10 +319,10 @@ final class Connection {
                     && expired.stream().allMatch(request -> request.isTransfer);
             expired.forEach(request -> request.completeExceptionally(failure));
             silentSinceMs = Math.min(silentSinceMs, nowMs);
-            if ((onlyDeadTransfers || nowMs - silentSinceMs > SILENCE_LIMIT_MS)
-                    && connecting != null
-                    && connecting.isDone()) {
-                drop(connecting.channel(), failure);
+            // A handshake has its own limit. One that is late waits behind others, and a new one would wait behind
+            // more.
+            if ((onlyDeadTransfers || nowMs - silentSinceMs > SILENCE_LIMIT_MS) && link != null) {
+                drop(link.channel, failure);
             }
         }
     }

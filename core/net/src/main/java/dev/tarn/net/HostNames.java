@@ -13,6 +13,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Looks host names up off the event loops. Netty's default does it on the loop, where a name server that doesn't
@@ -46,7 +47,7 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
                 } else if (InetAddresses.isInetAddress(host)) {
                     address.setSuccess(InetAddresses.forString(host));
                 } else {
-                    THREADS.execute(() -> lookUp(host, address));
+                    THREADS.execute(() -> lookUp(host, address, loop));
                 }
             }
 
@@ -61,11 +62,18 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
         return FreshNames.lookUp(lookup::addressOf, host, second);
     }
 
-    private void lookUp(String host, Promise<InetAddress> address) {
+    private void lookUp(String host, Promise<InetAddress> address, Executor loop) {
+        Runnable answer;
         try {
-            address.setSuccess(current(lookup, host, ThreadLoop.clockMs() / 1000));
+            InetAddress found = current(lookup, host, ThreadLoop.clockMs() / 1000);
+            answer = () -> address.setSuccess(found);
         } catch (UnknownHostException e) {
-            address.setFailure(e);
+            answer = () -> address.setFailure(e);
+        }
+        try {
+            loop.execute(answer);
+        } catch (RejectedExecutionException closed) {
+            // Nobody waits any more. The promise would log an error if it found that out itself.
         }
     }
 }

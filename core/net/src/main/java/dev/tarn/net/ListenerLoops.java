@@ -28,10 +28,16 @@ final class ListenerLoops extends MultiThreadIoEventLoopGroup {
         forEach(loop -> queues.add(new LoopQueue((EventLoop) loop, queues)));
     }
 
-    /** For a connection that is on one of these loops. */
+    /** A thread can't rise above the rank of its maker, so call this before a lower one hands over a connection. */
+    void startThreads() {
+        forEach(loop -> loop.execute(() -> {}));
+    }
+
+    /** Of the connection's loop, or of the emptiest if it is on none of these. */
     LoopQueue queueOf(Channel channel) {
+        EventLoop loop = equals(channel.eventLoop().parent()) ? channel.eventLoop() : emptiest();
         return queues.stream()
-                .filter(queue -> queue.loop.equals(channel.eventLoop()))
+                .filter(queue -> queue.loop.equals(loop))
                 .findFirst()
                 .orElseThrow();
     }

@@ -45,9 +45,15 @@ public final class RpcServer implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final @Nullable CallLoops callLoops;
+    private final @Nullable Handshakes handshakes;
     private final Channel listener;
 
-    private RpcServer(EventLoopGroup eventLoops, @Nullable CallLoops callLoops, Channel listener) {
+    private RpcServer(
+            EventLoopGroup eventLoops,
+            @Nullable CallLoops callLoops,
+            @Nullable Handshakes handshakes,
+            Channel listener) {
+        this.handshakes = handshakes;
         this.callLoops = callLoops;
         this.eventLoops = eventLoops;
         this.listener = listener;
@@ -127,7 +133,11 @@ public final class RpcServer implements AutoCloseable {
         ListenerLoops eventLoops = new ListenerLoops(threads, answersGets ? ofGets : ThreadRank.INHERITED);
         CallLoops callLoops =
                 answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD), answering) : null;
-        ChannelFuture bound = Sockets.listener(eventLoops)
+        Handshakes handshakes = tls == null ? null : new Handshakes(threads);
+        if (handshakes != null) {
+            eventLoops.startThreads();
+        }
+        ChannelFuture bound = (handshakes == null ? Sockets.listener(eventLoops) : handshakes.listener())
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
                 .childHandler(new ChannelInitializer<>() {
@@ -137,6 +147,10 @@ public final class RpcServer implements AutoCloseable {
                         TlsRecords records = null;
                         Services allowed = services;
                         if (tls != null) {
+                            if (Handshakes.hasLeft(channel)) {
+                                channel.close();
+                                return;
+                            }
                             records = tls.acceptCertified(channel);
                             allowed = services.behind(tls, records, rules);
                         }
@@ -147,7 +161,7 @@ public final class RpcServer implements AutoCloseable {
                 })
                 .bind(listen, port)
                 .awaitUninterruptibly();
-        RpcServer server = new RpcServer(eventLoops, callLoops, bound.channel());
+        RpcServer server = new RpcServer(eventLoops, callLoops, handshakes, bound.channel());
         if (!bound.isSuccess()) {
             server.stopThreads();
             throw new TarnException(
@@ -170,6 +184,9 @@ public final class RpcServer implements AutoCloseable {
     }
 
     private void stopThreads() {
+        if (handshakes != null) {
+            handshakes.close();
+        }
         Sockets.stop(eventLoops);
         if (callLoops != null) {
             callLoops.close();

@@ -9,6 +9,7 @@ import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.Turn;
 import dev.tarn.protocol.runtime.CallHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -68,6 +69,9 @@ final class ServedConnection extends FrameReader {
 
     private @Nullable Future<?> stallTimer;
 
+    /** Null but on a thread of {@link Handshakes}. There it keeps the requests that come with a handshake's end. */
+    private @Nullable ByteBuf early;
+
     ServedConnection(
             String clusterId,
             RpcServer.Services services,
@@ -78,6 +82,7 @@ final class ServedConnection extends FrameReader {
             @Nullable CallLoops callLoops) {
         super(channel, tls);
         this.listeners = listeners;
+        early = tls == null ? null : Unpooled.buffer(0);
         queue = listeners.queueOf(channel);
         move = new CallLoops.Move(callLoops);
         this.clusterId = clusterId;
@@ -90,7 +95,31 @@ final class ServedConnection extends FrameReader {
     }
 
     @Override
+    void onOpen() {
+        if (early != null) {
+            listeners.move(channel, () -> {
+                queue = listeners.queueOf(channel);
+                return queue.loop;
+            });
+        }
+    }
+
+    @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+        ByteBuf kept = early;
+        if (kept != null && queue.loop.equals(channel.eventLoop())) {
+            early = null;
+            onBytes(kept);
+            onReadEnd();
+        }
+    }
+
+    @Override
     void onBytes(ByteBuf bytes) {
+        if (early != null) {
+            early.writeBytes(bytes);
+            return;
+        }
         arrivalNanos = System.nanoTime();
         if (loans != null) {
             loans.heardAfter(arrivalNanos - lastUsedNanos);
@@ -178,6 +207,9 @@ final class ServedConnection extends FrameReader {
 
     @Override
     void onReadEnd() {
+        if (early != null) {
+            return;
+        }
         gets.flush();
         reading = false;
         flushGathered();

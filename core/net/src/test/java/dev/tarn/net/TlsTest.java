@@ -2,6 +2,7 @@ package dev.tarn.net;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,11 @@ import dev.tarn.security.Authority;
 import dev.tarn.security.Keyring;
 import dev.tarn.security.Keys;
 import dev.tarn.security.Rights;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +160,61 @@ class TlsTest {
             assertThatThrownBy(stream::join).hasMessageContaining("lacks the read right");
             assertThatThrownBy(() -> exchange.allocate(1)).hasMessageContaining("lacks the read right");
             assertThat(erasure).succeedsWithin(Duration.ofMinutes(1));
+        }
+    }
+
+    /** The get arrives with the end of its handshake. */
+    @Test
+    void handshakesAndGetsShareNoThread() throws Exception {
+        CompletableFuture<Thread> serving = new CompletableFuture<>();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        RpcServer.Services services = new RpcServer.Services(
+                call -> completedFuture(Reply.getDefaultInstance()),
+                (request, exchange) -> {
+                    serving.complete(Thread.currentThread());
+                    done.join();
+                },
+                id -> "people");
+        ClusterConfig admin = cluster.asUser("admin");
+        try (RpcServer server =
+                        RpcServer.start(cluster.asNode("here"), HOST, 0, services, 1, Capacity.forThisProcess(2));
+                NettyTransport reader = new NettyTransport(admin, 1);
+                SSLSocket newcomer = (SSLSocket) Keyring.of(admin.security())
+                        .keys()
+                        .context()
+                        .getSocketFactory()
+                        .createSocket()) {
+            try {
+                var unused = reader.get(
+                        HOST + ":" + server.port(),
+                        new GetRequest(1, 1, new byte[][] {{1}}, new long[1], 0, null),
+                        60_000);
+                assertThat(serving.get(1, TimeUnit.MINUTES).getName()).startsWith("tarn-listener");
+                newcomer.connect(new InetSocketAddress(HOST, server.port()));
+                newcomer.setSoTimeout(30_000);
+                assertThatCode(newcomer::startHandshake).doesNotThrowAnyException();
+            } finally {
+                done.complete(null);
+            }
+        }
+    }
+
+    /** Calls that time out for over 3 s would end an open connection. */
+    @Test
+    void aLateHandshakeIsNotRepeated() throws Exception {
+        try (ServerSocket busy = new ServerSocket(0, 50, InetAddress.getByName(HOST));
+                NettyTransport caller = new NettyTransport(cluster.asUser("admin"), 1)) {
+            long startNanos = System.nanoTime();
+            while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4)) {
+                assertThat(caller.call(HOST + ":" + busy.getLocalPort(), Call.getDefaultInstance(), 100))
+                        .failsWithin(Duration.ofMinutes(1));
+            }
+            busy.setSoTimeout(100);
+            try (Socket first = busy.accept()) {
+                assertThatThrownBy(busy::accept)
+                        .as("a connection after %s", first)
+                        .isInstanceOf(SocketTimeoutException.class);
+            }
         }
     }
 
