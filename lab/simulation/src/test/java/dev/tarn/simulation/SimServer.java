@@ -96,6 +96,7 @@ final class SimServer extends SimNode {
                 lane,
                 lane,
                 started.workers(),
+                started.workers(),
                 meters,
                 false,
                 world.shape.sizes(),

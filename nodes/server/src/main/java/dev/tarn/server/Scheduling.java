@@ -44,6 +44,8 @@ public final class Scheduling {
     private static final @Nullable Long SET_ATTRIBUTES = Map.of("Linux amd64", 314L, "Linux aarch64", 274L)
             .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
 
+    private static boolean started;
+
     private Scheduling() {}
 
     /** Call it before the server starts its threads. */
@@ -59,15 +61,21 @@ public final class Scheduling {
      * the compilers would take half of a starting server's core. Call it again once the node has started, as a scrape at the reads'
      * rank held them up for 3 to 8 ms at a time. See journal/stalls.md.
      */
-    public static void rankByName() {
+    public static synchronized void rankByName() {
         if (!LOWERS_THREADS) {
             return;
         }
         for (KernelThread thread : KernelThread.all()) {
             if (thread.dueRank() != ThreadRank.INHERITED) {
-                apply(thread.dueRank(), thread.id());
+                apply(started ? thread.dueRank() : ThreadRank.LIVE, thread.id());
             }
         }
+    }
+
+    /** Lowers the optimising compiler. Until then it ranks with the opening of stores, which would starve it and so stay slow. */
+    static synchronized void endStart() {
+        started = true;
+        rankByName();
     }
 
     private static void give(ThreadRank rank, int thread) {

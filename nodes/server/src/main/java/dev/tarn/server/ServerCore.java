@@ -345,7 +345,8 @@ public final class ServerCore implements CallHandler {
     private void watchDisk() {
         boolean hung = diskHangs;
         diskHangs = false;
-        for (Executor pool : List.of(resources.live().work(), resources.bulk().work(), resources.slowWork())) {
+        for (Executor pool : List.of(
+                resources.live().work(), resources.bulk().work(), resources.slowWork(), resources.startWork())) {
             diskHangs |= FairExecutor.hangs(pool);
         }
         if (diskHangs && !hung) {

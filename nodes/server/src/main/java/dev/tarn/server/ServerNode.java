@@ -19,6 +19,7 @@ import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.send.ReplySlabs;
+import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -44,6 +45,9 @@ public final class ServerNode implements RunningNode {
     private static final long CLOSE_SECONDS = 5;
     /** Replicas that take longer are being copied, or wait for the log. The others should answer, and peers may need the port. */
     private static final long MOST_MS_CLOSED = 4_000;
+
+    /** A start that takes longer most likely copies replicas, or waits for the log. */
+    private static final long LONGEST_START_MS = 30_000;
 
     private static final Duration CLIENTS_LEAVE = Duration.ofSeconds(2);
     // The launcher turns both on, but not for nodes that share their cores, which would only hold each other up. A cold
@@ -93,12 +97,14 @@ public final class ServerNode implements RunningNode {
                 new RpcServer.Services(core, gets, catalog::nameOf, lender),
                 (ThreadLoop) loop);
         parts.register(listener::close);
+        var _ = core.whenServing(LONGEST_START_MS)
+                .thenRunAsync(Scheduling::endStart, resources.live().work());
         if (REHEARSES) {
             Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
                     cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));
             Thread.ofPlatform().daemon().name("tarn-rehearsal").start(ThreadRank.LIVE.runs(() -> {
                 try {
-                    rehearsal.run(catalog, reads, WARMS_FIRST);
+                    rehearsal.run(catalog, reads, WARMS_FIRST, () -> FairExecutor.isBusy(resources.startWork()));
                 } finally {
                     warm.complete(null);
                 }

@@ -47,6 +47,7 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 live,
                 lane("bulk", perPool / 2, ThreadRank.SPARE),
                 pool("slow", ThreadRank.SPARE),
+                pool("start", ThreadRank.LIVE),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),

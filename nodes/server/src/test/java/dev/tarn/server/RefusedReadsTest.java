@@ -3,7 +3,6 @@ package dev.tarn.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetRequest;
@@ -35,7 +34,7 @@ class RefusedReadsTest {
     }
 
     /** Slow work has the rank SPARE, so on a core that refusals fill it gets next to no time. Holding it stands in for them. */
-    @KnownBug(value = "H1932", failsWith = "whether the only replica that is up serves")
+    @Test
     void aRestartThatReadsWaitForNeedsNoSpareTime() {
         rig.replicas().forEach(TestServer::stop);
         server.slowWorkHeld = true;

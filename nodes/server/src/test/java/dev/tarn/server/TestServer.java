@@ -28,6 +28,7 @@ import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.space.MemoryKeeper;
+import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -135,10 +136,12 @@ final class TestServer implements Transport {
                         this, job -> (heldBulkWork == null ? work : (Executor) heldBulkWork::add).execute(job)),
                 job -> (slowWorkWaitMs == 0 ? spare : (Executor) late -> spare.schedule(slowWorkWaitMs, late))
                         .execute(job),
+                work,
                 meters,
                 false,
                 sizes,
-                machine);
+                machine,
+                new ClockWitness(loop, null));
         process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),
                 new ReadService(catalog, loop, memoryBytes == null ? work : ForkJoinPool.commonPool(), meters));

@@ -114,8 +114,8 @@ public final class GetQueue<G extends Line.Get> {
                 long beforeNanos = nowNanos;
                 nowNanos = worker.nowNanos();
                 // A longer turn was most likely paused, which is not its tenant's doing.
-                tenant.usedNanos += Math.min(2 * TURN_NANOS, nowNanos - beforeNanos + 1)
-                        * (tenant.isPrefix() ? PREFIX_WEIGHT : 1);
+                tenant.usedNanos +=
+                        Math.min(2 * TURN_NANOS, nowNanos - beforeNanos + 1) * (tenant.isPrefix() ? PREFIX_WEIGHT : 1);
                 tenant.waits = tenant.size() > 0 && waiting.add(tenant);
                 calmAtNanos = tenant.waits ? calmAtNanos : Math.max(calmAtNanos, tenant.line.calmAtNanos());
             }
@@ -162,10 +162,7 @@ public final class GetQueue<G extends Line.Get> {
         // A write is most of what a refusal costs, so they are sent in growing batches.
         for (int batch = 1; tenant.refusingNanos > 0 && !tenant.refused.isEmpty(); batch *= 2) {
             for (int left = Math.min(batch, tenant.refused.size()); left > 0; left--) {
-                worker.refuse(
-                        tenant.refused.remove(),
-                        Math.max(own, general),
-                        tenant.isPrefix() && own > general);
+                worker.refuse(tenant.refused.remove(), Math.max(own, general), tenant.isPrefix() && own > general);
             }
             worker.flush();
             long beforeNanos = nowNanos;

@@ -83,8 +83,11 @@ public final class HostedBase {
         Optional<SpareBase> spare = States.running(push) && PushKind.of(push) == PushKind.FULL
                 ? replica.owner().spares().take(replica.id())
                 : Optional.empty();
+        Executor threads = States.running(push)
+                ? host.resources().bulk().work()
+                : host.resources().startWork();
         activity.when(
-                replica.jobs().change(activity, host.resources().bulk().work(), () -> {
+                replica.jobs().change(activity, threads, () -> {
                     first.run();
                     Path claimed = host.disk().claimBase(replica.id(), pushId);
                     Base opened = spare.isPresent() ? Base.openOver(claimed, spare.get()) : Base.open(claimed);

@@ -219,13 +219,18 @@ public final class HostedDeltas {
         }
         arrears = null;
         long askedAt = stream.state().position();
-        return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset(), askedAt));
+        return replica.jobs()
+                .change(
+                        activity,
+                        replica.startWorkOr(resources.slowWork()),
+                        () -> step(aim, replica.dataset(), askedAt));
     }
 
     /** The stream waits meanwhile, so once that is live, a spare thread must not do it. */
     private CompletableFuture<Boolean> attach(long pushId, DeltaStore deltas) {
         boolean live = view.caughtUp();
-        return replica.jobs().change(activity, live && order.isBehind() ? gaining() : order.besideStream(live), () -> {
+        Executor threads = live && order.isBehind() ? gaining() : order.besideStream(live);
+        return replica.jobs().change(activity, live ? threads : replica.startWorkOr(threads), () -> {
             if (live == view.caughtUp() && writer.attach(deltas)) {
                 ready = with(ready, pushId, deltas);
             }

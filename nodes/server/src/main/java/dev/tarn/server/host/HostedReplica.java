@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,7 +102,7 @@ public final class HostedReplica {
             return noted;
         };
         life.when(
-                life.call(FairExecutor.shareOf(host.resources().slowWork(), id.datasetId()), job),
+                life.call(FairExecutor.shareOf(host.resources().startWork(), id.datasetId()), job),
                 noted -> opened(noted, then),
                 failure -> notOpened(failure, anew, then));
     }
@@ -418,6 +419,16 @@ public final class HostedReplica {
         }
         waiters.wake();
         host.catalog().changed();
+    }
+
+    /** Whether it leads its partition, and doesn't serve yet. A controller gives the lead to one that serves, if there is any. */
+    boolean prolongsOutage() {
+        return !servesCurrentVersion() && !halted() && peers().isSelfHead();
+    }
+
+    /** The threads for a job that it needs before it can serve, and that may wait for an idle core unless readers wait for it. */
+    public Executor startWorkOr(Executor spare) {
+        return prolongsOutage() ? host.resources().startWork() : spare;
     }
 
     public boolean servesCurrentVersion() {

@@ -4,6 +4,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.stream.StreamedPrefixes;
+import java.util.concurrent.Executor;
 
 /** Keeps the {@link StreamedPrefixes} of a dataset that is placed by a prefix: reads the stream once, sweeps after each trim, and makes one that was dropped again when it may fit. */
 final class PrefixKeeper {
@@ -43,7 +44,8 @@ final class PrefixKeeper {
             return;
         }
         if (!prefixes.isCaughtUp()) {
-            run(prefixes::catchUp);
+            // Lists are refused until then.
+            run(replica.host().resources().startWork(), prefixes::catchUp);
         } else if (trim > sweptTo) {
             sweptTo = trim;
             run(prefixes.isDropped() ? this::begin : prefixes::sweep);
@@ -53,13 +55,17 @@ final class PrefixKeeper {
     }
 
     private void run(Runnable step) {
+        run(replica.host().resources().slowWork(), step);
+    }
+
+    private void run(Executor threads, Runnable step) {
         working = true;
         Runnable again = () -> {
             working = false;
             work();
         };
         activity.when(
-                replica.jobs().use(activity, replica.host().resources().slowWork(), () -> {
+                replica.jobs().use(activity, threads, () -> {
                     step.run();
                     return true;
                 }),

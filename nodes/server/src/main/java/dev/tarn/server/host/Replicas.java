@@ -424,12 +424,9 @@ public final class Replicas {
         return order;
     }
 
-    /** Whether a partition that it leads doesn't serve yet. A controller gives the lead to one that serves, if there is any. */
+    /** See {@link HostedReplica#prolongsOutage}. */
     private boolean prolongsOutage() {
-        return hosted.values().stream()
-                .anyMatch(replica -> !replica.servesCurrentVersion()
-                        && !replica.halted()
-                        && replica.peers().isSelfHead());
+        return hosted.values().stream().anyMatch(HostedReplica::prolongsOutage);
     }
 
     /** Judges which datasets have outgrown the server. */

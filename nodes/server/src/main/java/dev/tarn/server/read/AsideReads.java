@@ -231,7 +231,8 @@ final class AsideReads {
      * All of their work is thus on the threads that rest in an overload.
      */
     void run(ReadTier tier, Read read) {
-        locked(starts -> lanes.computeIfAbsent(new Owner(read.claim.datasetId, tier), Lane::new).add(read, starts));
+        locked(starts -> lanes.computeIfAbsent(new Owner(read.claim.datasetId, tier), Lane::new)
+                .add(read, starts));
     }
 
     boolean hasQueueAtDisk() {

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -103,13 +104,21 @@ public final class Rehearsal {
      * Blocks.
      *
      * @param avoided whether clients avoid the server meanwhile. If not, it is brief, and ends at the first real read
+     * @param starting whether the server has work that ends an outage
      */
-    public void run(Catalog held, ReadService real, boolean avoided) {
+    public void run(Catalog held, ReadService real, boolean avoided, BooleanSupplier starting) {
+        Intervals intervals = new Intervals(
+                starting, stage.loop::nowMs, ms -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ms)));
+        intervals.sitOut();
         try {
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-            IntPredicate goesOn = avoided && compiler != null
-                    ? new WarmUp(stage.loop::nowMs, compiler::getTotalCompilationTime, real::keysRead)
+            IntPredicate needed = avoided && compiler != null
+                    ? new WarmUp(intervals::nowMs, compiler::getTotalCompilationTime, real::keysRead)
                     : round -> round < WarmUp.FEWEST_ROUNDS && real.keysRead() == 0;
+            IntPredicate goesOn = round -> {
+                intervals.sitOut();
+                return needed.test(round);
+            };
             // It can take the server a few seconds to find that its files don't fit in memory.
             BooleanSupplier direct = () -> held.replicas().stream().anyMatch(Replica::isCold);
             if (!direct.getAsBoolean()) {

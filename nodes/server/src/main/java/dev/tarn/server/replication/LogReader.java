@@ -351,7 +351,11 @@ public final class LogReader {
         // Catching up isn't paced: a replica does that from the log only while no peer serves with more.
         return replica.view().caughtUp()
                 ? replica.jobs().changeLive(activity, batch.bytes(), job)
-                : replica.jobs().change(activity, host.resources().bulk().work(), job);
+                : replica.jobs()
+                        .change(
+                                activity,
+                                replica.startWorkOr(host.resources().bulk().work()),
+                                job);
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {

@@ -79,6 +79,11 @@ public final class FairExecutor implements Executor {
         }
     }
 
+    /** Whether a job of the pool runs or waits. */
+    public static boolean isBusy(Executor executor) {
+        return executor instanceof FairExecutor fair && (fair.hung.anyRuns() || !fair.waiting.isEmpty());
+    }
+
     /** Takes a {@linkplain HungJobs#look look} at a pool's jobs, and returns whether one hangs. */
     public static boolean hangs(Executor executor) {
         return executor instanceof FairExecutor fair && fair.hung.look();

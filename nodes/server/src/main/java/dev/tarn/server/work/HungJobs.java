@@ -35,6 +35,10 @@ public final class HungJobs {
         }
     }
 
+    boolean anyRuns() {
+        return !running.isEmpty();
+    }
+
     /** Returns whether a job hangs. Call it from one thread, twice a second. */
     public boolean look() {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();

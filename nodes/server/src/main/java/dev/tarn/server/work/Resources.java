@@ -12,7 +12,9 @@ import java.util.concurrent.Executor;
  *
  * @param live for the live stream and for control
  * @param bulk for rebuilds and pushes; it has connections and threads of its own, so large frames delay nothing
- * @param slowWork for blocking jobs that take seconds: opening stores, sealing bases, compacting and scrubbing
+ * @param slowWork for blocking jobs that take seconds: sealing bases, compacting and scrubbing
+ * @param startWork for the long jobs that end an outage, and so must not wait for an idle core: opening stores, and catching up
+ *     with the log while no peer serves
  * @param unlimitedBudgets lets copies run as fast as they can, to show what the budgets prevent
  */
 public record Resources(
@@ -21,6 +23,7 @@ public record Resources(
         Lane live,
         Lane bulk,
         Executor slowWork,
+        Executor startWork,
         MeterRegistry meters,
         boolean unlimitedBudgets,
         Sizes sizes,
@@ -30,7 +33,7 @@ public record Resources(
     /** Enough to fill 10 Gbit/s from a region that is 80 ms away. */
     private static final int MOST_REBUILD_STEPS = 48;
 
-    /** For a log whose time no log node vouches for. */
+    /** For a log whose time no log node vouches for, and threads that have no ranks. */
     public Resources(
             Loop loop,
             Log log,
@@ -41,7 +44,18 @@ public record Resources(
             boolean unlimitedBudgets,
             Sizes sizes,
             Machine machine) {
-        this(loop, log, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, new ClockWitness(loop, null));
+        this(
+                loop,
+                log,
+                live,
+                bulk,
+                slowWork,
+                live.work(),
+                meters,
+                unlimitedBudgets,
+                sizes,
+                machine,
+                new ClockWitness(loop, null));
     }
 
     /** How many chunks a rebuild may await at once. Each has an array on the heap. */
@@ -51,11 +65,13 @@ public record Resources(
 
     public Resources withLive(Transport transport) {
         Lane lane = new Lane(transport, live.work());
-        return new Resources(loop, log, lane, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
+        return new Resources(
+                loop, log, lane, bulk, slowWork, startWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
     }
 
     public Resources withLog(Log other) {
-        return new Resources(loop, other, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
+        return new Resources(
+                loop, other, live, bulk, slowWork, startWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
     }
 
     /**

@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
  *       behind, unless a partition waits for it to serve at all.
  * </ol>
  *
+ * <p>What ends an outage is no spare work. It has {@linkplain Resources#startWork threads of its own}, which rank with the live ones.
+ *
  * <p>The <em>share</em> is a fifth of the time of one live thread, for gaining and for each spare pool. It counts the thread's waits for a
  * core too, and so shrinks with the CPU that the server has. It lives on the loop. See journal/order-of-work.md.
  */

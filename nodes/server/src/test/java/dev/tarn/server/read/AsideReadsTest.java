@@ -145,22 +145,24 @@ class AsideReadsTest {
         for (nowNanos = 0; nowNanos < 12_000_000_000L; nowNanos += 50_000) {
             if (random.nextInt(20_000) < readsPerSecond) {
                 int priority = Priority.draw(random.nextInt());
-                reads.run(ReadTier.DISK, new AsideReads.Read(new Claim(1, 64 << 10), NO_PREFIX, 1, priority, 200, Runnable::run) {
-                    @Override
-                    void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
-                        if (random.nextInt(100) < cachedPercent) {
-                            cached.add(done);
-                        } else {
-                            atDisk.add(new Ending(nowNanos + 200_000, done));
-                        }
-                        cutoffs.add(cutoff);
-                    }
+                reads.run(
+                        ReadTier.DISK,
+                        new AsideReads.Read(new Claim(1, 64 << 10), NO_PREFIX, 1, priority, 200, Runnable::run) {
+                            @Override
+                            void start(long waitedNanos, int cutoff, boolean ofPrefix, Runnable done) {
+                                if (random.nextInt(100) < cachedPercent) {
+                                    cached.add(done);
+                                } else {
+                                    atDisk.add(new Ending(nowNanos + 200_000, done));
+                                }
+                                cutoffs.add(cutoff);
+                            }
 
-                    @Override
-                    void refuse(int cutoff, boolean ofPrefix) {
-                        throw new AssertionError("A read was refused");
-                    }
-                });
+                            @Override
+                            void refuse(int cutoff, boolean ofPrefix) {
+                                throw new AssertionError("A read was refused");
+                            }
+                        });
             }
             boolean stalled = nowNanos > 4_000_000_000L && nowNanos % 150_000_000 < 90_000_000;
             if (!cached.isEmpty()) {
@@ -179,7 +181,8 @@ class AsideReadsTest {
      */
     @ParameterizedTest
     @CsvSource({
-        "RANKING, 5, 200, 2", "RANKING, 5, 1000, 10", "RANKING, 40, 1000, 2", "WAITING, 1, 100, 2", "WAITING, 5, 200, 3",
+        "RANKING, 5, 200, 2", "RANKING, 5, 1000, 10", "RANKING, 40, 1000, 2", "WAITING, 1, 100, 2",
+                "WAITING, 5, 200, 3",
         "WAITING, 40, 1000, 10", "LARGE, 20, 200, 2", "LARGE, 300, 2000, 2", "LARGE, 100, 10000, 10", "DISK, 1, 200, 3"
     })
     void anOverloadOfAnyTierIsAnsweredAtNearlyThePeakAndSparesTheQuiet(
@@ -251,7 +254,8 @@ class AsideReadsTest {
         for (int arrived = 0; arrived < 120_000; arrived++) {
             nowNanos = arrived * 100_000L / 3;
             boolean counts = arrived >= 60_000;
-            reads.run(ReadTier.DISK, 
+            reads.run(
+                    ReadTier.DISK,
                     new AsideReads.Read(
                             new Claim(1, 64 << 10), NO_PREFIX, 1, Priority.draw(random.nextInt()), 100, Runnable::run) {
                         @Override
