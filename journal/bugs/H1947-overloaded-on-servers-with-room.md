@@ -1,11 +1,12 @@
 # H1947: reads fail as `OVERLOADED` on servers with room
 
-**Open.** It was seen on release 0.6.0 under load, in a region that was cut off across a rollback. No script repeats it. A tester, a model, also saw two such failures on idle servers.
+**Found** on release 0.6.0 under load, in a region that was cut off across a rollback. No script repeats it. A tester, a model, also saw two such failures on idle servers.
 
-**Likely cause.** `ReadService.Aside.fetch` answers `OVERLOADED` if a wait for a session or a version outlasts the read's time. `Cutoff.guessAbove` takes that answer for a
+**Likely cause.** `ReadService.Aside.fetch` answered `OVERLOADED` if a wait for a session or a version outlasted the read's time. `Cutoff.guessAbove` takes that answer for a
 cutoff, so the client may keep other reads back. Nobody has shown that this caused the failures under load.
 
-**Why it is open.** No fix has landed, for lack of time and of a script.
+**Fix.** That check is gone. Only a line refuses a read for its time, and only one that has waited in it for a place.
 
-**Test.** `RefusedReadsTest.aReadWhoseTimeEndsAsItWaitsForItsSessionIsNoSignOfAnOverload` is expected to fail. An idle server answers `OVERLOADED` to a read that has 10 ms left and
-waits 20 ms for its session, and `BEHIND` if it has 100 ms. The test shows only the server's part. No test shows the client keeping reads back, or the cut and the rollback.
+**Test.** `RefusedReadsTest.aReadWhoseTimeEndsAsItWaitsForItsSessionIsNoSignOfAnOverload` failed before. It shows only the server's part. **The first case was not rerun on real processes.**
+
+**Cost.** A server with room answers a read whose caller has just left.
