@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -20,6 +21,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One open-loop run of a workload's reads and writes. Requests fall due at random moments whatever the store does, and
@@ -51,6 +53,7 @@ public final class Load {
     private int secondsRun;
     private int lowestKey;
     private boolean even;
+    private @Nullable Semaphore room;
 
     /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
     public Load(Workload workload, Target target, Duration patience) {
@@ -85,6 +88,11 @@ public final class Load {
     /** Before the run. Requests then fall due at even intervals, so that they seldom queue behind one another. */
     public void spaceEvenly() {
         even = true;
+    }
+
+    /** Before the run. It then sends a read whenever fewer than so many are under way, whatever the workload's rate. */
+    public void keepUnderWay(int reads) {
+        room = new Semaphore(reads);
     }
 
     /** Ends the run with the window that is under way. */
@@ -280,12 +288,22 @@ public final class Load {
     private Runnable readDriver(Target.Reader reader, double rate, SplittableRandom random) {
         KeyPicker picker = picker(rate * workload.batchKeys().mean(), random);
         AtomicLong sent = new AtomicLong();
-        return () -> inSteps(rate, random, dueNanos -> {
+        LongConsumer send = dueNanos -> {
             if (workload.sessionReads() > 0 && sent.getAndIncrement() % workload.sessionReads() == 0) {
                 reader.startSession();
             }
             read(reader, picker, dueNanos);
-        });
+        };
+        return () -> {
+            if (room == null) {
+                inSteps(rate, random, send);
+                return;
+            }
+            while (System.nanoTime() < nanosAt(workload.seconds())) {
+                room.acquireUninterruptibly();
+                send.accept(System.nanoTime());
+            }
+        };
     }
 
     private Runnable writeDriver(double rate, SplittableRandom random) {
@@ -300,7 +318,7 @@ public final class Load {
     private void read(Target.Reader reader, KeyPicker picker, long dueNanos) {
         Window window = windowAt(dueNanos);
         double behind = readsInFlight.get() + (System.nanoTime() - dueNanos) / 1e9 * workload.readsPerSecond();
-        if (behind > maxReadsInFlight) {
+        if (behind > maxReadsInFlight && room == null) {
             window.countUnanswered(window.failedReads);
             return;
         }
@@ -327,6 +345,9 @@ public final class Load {
                 answer.close();
             }
             readsInFlight.decrementAndGet();
+            if (room != null) {
+                room.release();
+            }
         });
     }
 

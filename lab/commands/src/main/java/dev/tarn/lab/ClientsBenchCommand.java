@@ -42,7 +42,7 @@ final class ClientsBenchCommand extends Subcommand {
     @Parameters(
             paramLabel = "PART",
             description =
-                    "overload, faults, kill, arrivals, restarts, blackout, uneven, cost, fleet, power-cut, wide or lost-server."
+                    "overload, faults, pause, kill, arrivals, restarts, blackout, uneven, cost, fleet, power-cut, wide or lost-server."
                             + " Default: all but the last three.")
     private Set<Part> parts = EnumSet.range(Part.OVERLOAD, Part.FLEET);
 
@@ -61,7 +61,8 @@ final class ClientsBenchCommand extends Subcommand {
     @Option(
             names = "--peak",
             paramLabel = "N",
-            description = "The peak in reads a second, so that runs compare. Default: it is searched for.")
+            description =
+                    "The peak in reads a second, so that runs compare. Default: it is measured, for faults before each one.")
     private int peak;
 
     @Option(names = "--tls", description = "Give the three measured servers and their clients TLS.")

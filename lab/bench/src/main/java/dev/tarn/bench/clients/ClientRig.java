@@ -62,6 +62,7 @@ final class ClientRig implements AutoCloseable {
     final List<Integer> timed;
 
     private final List<Integer> all = Cores.allowed();
+    private final int serverCores;
     private final List<String> dataSettings;
     private final List<TarnClient> clients = new CopyOnWriteArrayList<>();
     private final TarnTarget target;
@@ -71,7 +72,7 @@ final class ClientRig implements AutoCloseable {
             throws IOException, GeneralSecurityException {
         Predicate<NodeConfig> measured =
                 node -> node.role() == Role.SERVER && (whole || node.region().equals(REGION));
-        int serverCores = whole ? Math.max(1, all.size() * 9 / 16) : plan.serverCores();
+        serverCores = whole ? Math.max(1, all.size() * 9 / 16) : plan.serverCores();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
         int quietEnd = supportEnd + (all.size() < CORES_FOR_QUIET_READER ? 0 : 2);
         List<Integer> support = all.subList(serverCores, supportEnd);
@@ -93,9 +94,7 @@ final class ClientRig implements AutoCloseable {
         }
         servers = cluster.nodes(measured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(rest))));
-        for (int i = 0; i < servers.size(); i++) {
-            servers.get(i).setOptions(FULL_SPEED.pinnedTo("" + all.get(i % serverCores)));
-        }
+        servers.forEach(server -> server.setOptions(FULL_SPEED.pinnedTo("" + cpuOf(server))));
         cluster.up();
         TarnTarget.holdValues(false);
         // Larger values make no more bytes in all, so that a rebuild takes as long.
@@ -112,6 +111,10 @@ final class ClientRig implements AutoCloseable {
         }
         quiet = new QuietReader(cluster.file(), plan.valueBytes(), plan.seed(), quietCpus);
         Cores.pin(ProcessHandle.current(), own);
+    }
+
+    int cpuOf(LocalNode server) {
+        return all.get(servers.indexOf(server) % serverCores);
     }
 
     private TarnTarget fill(String name, Workload data) {

@@ -33,16 +33,22 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** What Java clients get from real servers under overload, through faults, and with requests of uneven size. */
 public final class ClientsBench {
     private static final Duration TIMEOUT = ClientRig.TIMEOUT;
-    private static final int BATCH_KEYS = 100;
+    static final int BATCH_KEYS = 100;
     private static final double P99_LIMIT_MS = 5;
     private static final double GROWTH = 1.25;
     private static final double SHARE_OF_PEAK = 0.55;
+    /** The same load, once one of three servers is gone. */
+    private static final double SHARE_OF_SUSTAINED = SHARE_OF_PEAK * 3 / 2;
+
     private static final int FAULT_CLIENTS = 100;
     private static final Duration FAULT = Duration.ofSeconds(7);
     private static final Duration FAULT_BEGINS = Duration.ofSeconds(1);
@@ -58,6 +64,8 @@ public final class ClientsBench {
     public enum Part {
         OVERLOAD,
         FAULTS,
+        /** Of the faults, only a pause. */
+        PAUSE,
         /** Of the faults, only a kill. */
         KILL,
         ARRIVALS,
@@ -86,14 +94,14 @@ public final class ClientsBench {
     private final Consumer<String> out;
     private final double firstRate;
     private final Scorecard scorecard = new Scorecard();
-    /** The highest rate that holds the limit on p99, or 0 while that is unknown. */
-    private double heldPeak;
+    /** As it was given, or as the survivors last showed it. 0 while it is unknown. */
+    private double knownPeak;
 
     private ClientsBench(ClientRig rig, Plan plan, Consumer<String> out) {
         this.plan = plan;
         this.rig = rig;
         this.out = out;
-        heldPeak = plan.peak();
+        knownPeak = plan.peak();
         double cost = Math.max(1, (plan.valueBytes() + KEY_COST_BYTES) / (2 * KEY_COST_BYTES)) * (plan.tls() ? 2 : 1);
         firstRate = 2000 * Math.min(plan.serverCores(), rig.own.size()) / cost;
     }
@@ -102,7 +110,7 @@ public final class ClientsBench {
      * What to measure.
      *
      * @param crowds the numbers of clients for the overload
-     * @param peak reads a second, or 0 to search for it
+     * @param peak reads a second, or 0 to measure it
      */
     public record Plan(
             Set<Part> parts,
@@ -179,7 +187,8 @@ public final class ClientsBench {
     private record Observed(List<WindowReport> windows, Episode episode) {}
 
     /** Runs the load beside the quiet reader, which one of the tasks must end. */
-    private Observed observe(String name, Load load, List<Runnable> alongside) {
+    private Observed observe(String name, Load load, @Nullable Sustained before, List<Runnable> alongside) {
+        GetCost cost = new GetCost(rig.servers);
         double stolenBefore = Linux.stolenSeconds(rig.timed);
         Stopwatch watch = Stopwatch.createStarted();
         rig.quiet.begin(QuietReader.READS_PER_SECOND);
@@ -197,6 +206,8 @@ public final class ClientsBench {
                         name,
                         Reads.of(windows),
                         Reads.of(rig.quiet.windows()),
+                        before,
+                        cost.micros(),
                         cores / rig.own.size(),
                         stolen / rig.timed.size()));
     }
@@ -225,7 +236,8 @@ public final class ClientsBench {
                 rig.quiet.end();
                 return true;
             });
-            Observed observed = observe(clients + " clients, " + times + " times the peak", load, List.of(ending));
+            Observed observed =
+                    observe(clients + " clients, " + times + " times the peak", load, null, List.of(ending));
             List<WindowReport> windows = observed.windows();
             double atOnset = moments.answeredPerSecond(0, 0.5) / peak;
             scorecard.addOverload(observed.episode(), atOnset);
@@ -256,46 +268,63 @@ public final class ClientsBench {
         }
     }
 
-    /** Here the peak is the highest rate that holds the limit on p99, in one of two tries. */
     private void faults(Set<Part> parts) {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
         offer(crowd, firstRate, 3);
-        double peak = plan.peak() > 0 ? plan.peak() : firstRate;
-        for (int misses = 0; plan.peak() == 0 && misses < 2; ) {
-            boolean held = offer(crowd, peak * GROWTH, 2).p99Ms() < P99_LIMIT_MS;
-            peak *= held ? GROWTH : 1;
-            misses = held ? 0 : misses + 1;
+        if (plan.peak() > 0) {
+            print("%d clients at %,.0f/s, of a peak of %,.0f:", FAULT_CLIENTS, SHARE_OF_PEAK * knownPeak, knownPeak);
+        } else {
+            print("%d clients at %.1f%% of what two servers sustain:", FAULT_CLIENTS, 100 * SHARE_OF_SUSTAINED);
+            // The first measurements only warm the code that serves a backlog.
+            for (int round = 0; round < 2; round++) {
+                knownPeak = peakOf(Sustained.measure(rig, crowd, Math.max(firstRate, knownPeak)));
+            }
         }
-        heldPeak = peak;
-        double rate = SHARE_OF_PEAK * peak;
-        print("%d clients at %,.0f/s, of a peak of %,.0f:", FAULT_CLIENTS, rate, peak);
-        warmUp(crowd, rate);
+        warmUp(crowd, SHARE_OF_PEAK * knownPeak);
+        faults(parts, (name, fault) -> {
+            Sustained before = plan.peak() > 0 ? null : Sustained.measure(rig, crowd, knownPeak);
+            knownPeak = before == null ? knownPeak : peakOf(before);
+            double rate = SHARE_OF_PEAK * knownPeak;
+            scorecard.addFault(run(name, crowd, rate, before, () -> fault.accept(rate)));
+        });
+    }
+
+    private static double peakOf(Sustained survivors) {
+        return SHARE_OF_SUSTAINED * survivors.perSecond() / SHARE_OF_PEAK;
+    }
+
+    /** {@code during} runs a named fault under the crowd's load, and tells the fault that rate. */
+    private void faults(Set<Part> parts, BiConsumer<String, DoubleConsumer> during) {
         LocalNode victim = rig.servers.getFirst();
-        during("well", crowd, rate, () -> {});
+        during.accept("well", _ -> {});
         if (parts.contains(Part.ARRIVALS)) {
-            arrivals(crowd, rate);
+            // A lost region's readers come with the sessions that they began there.
+            TarnTarget.Written push = rig.writePush();
+            during.accept("readers arrive in a swap", rate -> arrive(rate / 2, push::commit));
+            during.accept("readers arrive in a rollback", rate -> arrive(rate / 2, rig::rollBack));
+        }
+        if (parts.contains(Part.PAUSE) && !parts.contains(Part.FAULTS)) {
+            during.accept("paused", _ -> stall(victim, FAULT, Duration.ZERO));
         }
         if (parts.contains(Part.KILL) && !parts.contains(Part.FAULTS)) {
-            during("killed", crowd, rate, victim::kill);
+            during.accept("killed", _ -> victim.kill());
             if (parts.contains(Part.RESTARTS) || parts.contains(Part.BLACKOUT)) {
                 rig.cluster.up();
             }
         }
         if (parts.contains(Part.FAULTS)) {
-            during("half more readers come and go", crowd, rate, () -> visit(rate / 2));
-            during("paused", crowd, rate, () -> stall(victim, FAULT, Duration.ZERO));
-            during("stalls of 8 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(8), Duration.ofMillis(42)));
-            during("stalls of 40 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(40), Duration.ofMillis(10)));
-            during("killed", crowd, rate, victim::kill);
-            during("rebuilt", crowd, rate, () -> rebuild(victim));
+            during.accept("half more readers come and go", rate -> visit(rate / 2));
+            during.accept("paused", _ -> stall(victim, FAULT, Duration.ZERO));
+            during.accept("stalls of 8 ms", _ -> stall(victim, Duration.ofMillis(8), Duration.ofMillis(42)));
+            during.accept("stalls of 40 ms", _ -> stall(victim, Duration.ofMillis(40), Duration.ofMillis(10)));
+            during.accept("killed", _ -> victim.kill());
+            during.accept("rebuilt", _ -> rebuild(victim));
         }
         if (parts.contains(Part.RESTARTS)) {
-            during(
+            during.accept(
                     "rolling restart",
-                    crowd,
-                    rate,
-                    () -> rig.servers.forEach(server -> {
+                    _ -> rig.servers.forEach(server -> {
                         rig.cluster.stop(List.of(server));
                         rig.cluster.up();
                     }));
@@ -307,13 +336,6 @@ public final class ClientsBench {
         ClientCrowd visitors = rig.crowd(FAULT_CLIENTS / 2, TIMEOUT);
         print("  the readers that came: %s", describe(List.of(offer(visitors, rate, Load.WINDOW_SECONDS))));
         visitors.close();
-    }
-
-    /** A lost region's readers come with the sessions that they began there, as a version is swapped in and then rolled back. */
-    private void arrivals(ClientCrowd crowd, double rate) {
-        TarnTarget.Written push = rig.writePush();
-        during("readers arrive in a swap", crowd, rate, () -> arrive(rate / 2, push::commit));
-        during("readers arrive in a rollback", crowd, rate, () -> arrive(rate / 2, rig::rollBack));
     }
 
     private void arrive(double rate, Runnable change) {
@@ -336,12 +358,12 @@ public final class ClientsBench {
     private void blackout() {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
-        blackout("all servers restart", crowd, Math.max(heldPeak, firstRate) / 4, rig.servers);
+        blackout("all servers restart", crowd, Math.max(knownPeak, firstRate) / 4, rig.servers);
     }
 
     private void blackout(String name, ClientCrowd crowd, double rate, List<LocalNode> nodes) {
         warmUp(crowd, rate);
-        Episode episode = run(name, crowd, rate, () -> {
+        Episode episode = run(name, crowd, rate, null, () -> {
             rig.cluster.kill(nodes);
             rig.cluster.up();
         });
@@ -355,12 +377,8 @@ public final class ClientsBench {
         scorecard.addBlackout(episode, seconds);
     }
 
-    private void during(String name, ClientCrowd crowd, double rate, Runnable fault) {
-        scorecard.addFault(run(name, crowd, rate, fault));
-    }
-
     /** Measures one window after another until the fault is over. */
-    private Episode run(String name, ClientCrowd crowd, double rate, Runnable fault) {
+    private Episode run(String name, ClientCrowd crowd, double rate, @Nullable Sustained sustained, Runnable fault) {
         Calls before = crowd.calls();
         Load load = rig.load(crowd, rate(rate), "seconds = 200");
         Moments moments = crowd.watch();
@@ -373,12 +391,15 @@ public final class ClientsBench {
                 load.endWithWindow();
             }
         });
-        Episode episode = observe(name, load, List.of(task)).episode();
+        Episode episode = observe(name, load, sustained, List.of(task)).episode();
         Futures.getUnchecked(task);
         Calls calls = crowd.calls().minus(before);
         print(
                 "  %s: %s, %.3f repeats a read, %d abroad",
                 name, episode.crowd().text(), calls.perRead(calls.repeated()), calls.abroad());
+        if (sustained != null) {
+            print("    at %,.0f/s, as with --peak %.0f; before it %s", rate, rate / SHARE_OF_PEAK, sustained.text());
+        }
         print("    %s", episode.surroundings());
         if (episode.crowd().failed() > 0 || episode.crowd().p99Ms() >= P99_LIMIT_MS) {
             print(

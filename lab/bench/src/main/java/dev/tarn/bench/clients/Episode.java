@@ -3,14 +3,24 @@ package dev.tarn.bench.clients;
 import dev.tarn.bench.WindowReport;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the crowd and the quiet reader got through one fault or overload.
  *
+ * @param before what the survivors sustained just before it, unless the peak was given
+ * @param microsPerGet see {@link GetCost#micros}
  * @param generatorBusy the share of its cores that the generator used, in its busiest window
  * @param stolen the share of the measured cores' time that the host kept
  */
-public record Episode(String name, Reads crowd, Reads quiet, double generatorBusy, double stolen) {
+public record Episode(
+        String name,
+        Reads crowd,
+        Reads quiet,
+        @Nullable Sustained before,
+        double microsPerGet,
+        double generatorBusy,
+        double stolen) {
     private static final double MOST_BUSY = 0.5;
     private static final double MOST_STOLEN = 0.005;
 
@@ -37,15 +47,16 @@ public record Episode(String name, Reads crowd, Reads quiet, double generatorBus
 
     /** Whether the generator or the host may be to blame for slow reads. They count all the same. */
     boolean doubtful() {
-        return generatorBusy > MOST_BUSY || stolen > MOST_STOLEN;
+        return generatorBusy > MOST_BUSY || stolen > MOST_STOLEN || (before != null && before.doubtful());
     }
 
     /** All but the crowd's figures. */
     String surroundings() {
         return String.format(
                 Locale.ROOT,
-                "quiet reader: %s; generator %.0f%% busy, stolen %.1f%%%s",
+                "quiet reader: %s; %s us a get, generator %.0f%% busy, stolen %.1f%%%s",
                 quiet.text(),
+                microsPerGet == 0 ? "unknown" : Math.round(microsPerGet),
                 100 * generatorBusy,
                 100 * stolen,
                 doubtful() ? "; doubtful" : "");

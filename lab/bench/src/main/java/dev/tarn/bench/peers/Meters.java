@@ -7,13 +7,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Reads a node's metrics. */
-final class Meters {
+public final class Meters {
     private static final int TRIES = 20;
 
     private Meters() {}
 
     /** Over a metric's series that have these labels. */
-    static double sum(LocalNode node, String name, String... labels) {
+    public static double sum(LocalNode node, String name, String... labels) {
         // A node on a crowded core may miss the probe's short timeout.
         return Stream.generate(node::metrics)
                 .limit(TRIES)
