@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. */
 class ReadTest {
@@ -266,6 +269,58 @@ class ReadTest {
         set("east", node -> node.lagMs = 100);
         loop.runFor(1000);
         assertThat(latencies(20).get(19)).as("before the controller says so").isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east-0", "east-1", "east-2"})
+    void theFreshestOfTheStaleAnswersIsTaken(String freshest) {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(1));
+        for (int i = 0; i < 30; i++) {
+            set("", node -> node.lagMs = 16_000);
+            cluster.node(freshest).lagMs = i % 2 == 0 ? 6_000 : 12_000;
+            loop.runFor(1100);
+            assertThat(read().lagMs()).isLessThan(cluster.node(freshest).lagMs + 100);
+        }
+    }
+
+    @Test
+    void aReplicaThatHasLaggedBearablyIsStillAskedBeforeFreshIsBroken() {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(1));
+        set("", node -> node.lagMs = 16_000);
+        cluster.node("east-1").lagMs = 6_000;
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(10_000);
+        }
+    }
+
+    /** Some partition lags in each of the regions that are reported. */
+    @ParameterizedTest(name = "reported: {0}; abroad the lag is {1} ms")
+    @CsvSource({"central west east,100", "central west,100", "central west east,6000", "east,6000"})
+    void aDrainedHomeThatLagsIsLeftForAnyReplicaThatKeepsFresh(String reported, long lagAbroadMs) {
+        cluster.await(client.admin().setRegionDrained("east", true));
+        set("", node -> node.lagMs = lagAbroadMs);
+        set("east", node -> node.lagMs = 16_000);
+        reportLagging(reported.split(" ", -1));
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(10_000);
+        }
+    }
+
+    @Test
+    void aDrainedServerIsAskedBeforeFreshIsBroken() {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(1));
+        cluster.change(state -> Servers.put(
+                state,
+                "east-1",
+                Servers.named(state.build(), "east-1").toBuilder()
+                        .setDrained(true)
+                        .build()));
+        set("", node -> node.lagMs = 16_000);
+        cluster.node("east-1").lagMs = 100;
+        reportLagging("central", "west", "east");
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(5_000);
+        }
     }
 
     private void reportLagging(String... regions) {

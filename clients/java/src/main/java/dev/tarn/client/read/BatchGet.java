@@ -1,6 +1,5 @@
 package dev.tarn.client.read;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tarn.client.cache.CacheUse;
@@ -228,18 +227,36 @@ final class BatchGet {
             setAside.put(part, reply);
             read.release(part);
         } else if (origin == read) {
-            read.accept(part, reply);
+            accept(part, reply);
         }
     }
 
     /** Takes the stale answers that can no longer be improved on. Returns whether the read is then complete. */
     private boolean settleForStale(long nowMs) {
         for (Part part : List.copyOf(setAside.keySet())) {
-            if (!mayFindFresher(part, requireNonNull(setAside.get(part)), nowMs)) {
-                read.accept(part, requireNonNull(setAside.remove(part)));
+            GetReply stale = setAside.get(part);
+            if (stale != null && !mayFindFresher(part, stale, nowMs)) {
+                setAside.remove(part);
+                accept(part, stale);
             }
         }
         return read.complete();
+    }
+
+    /** Takes the reply for the keys that no fresher one has answered. */
+    private void accept(Part part, GetReply reply) {
+        if (!setAside.isEmpty()) {
+            for (Part other : List.copyOf(setAside.keySet())) {
+                GetReply kept = setAside.get(other);
+                if (kept != null
+                        && other.sentMs - kept.lagMs() > part.sentMs - reply.lagMs()
+                        && read.overlap(part, other)) {
+                    setAside.remove(other);
+                    accept(other, kept);
+                }
+            }
+        }
+        read.accept(part, reply);
     }
 
     /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
@@ -247,7 +264,7 @@ final class BatchGet {
         if (Part.isBearable(stale) && part.replica.allLag(nowMs)) {
             return false;
         }
-        if (read.mayHaveFreshReplica(part, route, nowMs)) {
+        if (read.mayHaveFresherReplica(part, Part.isBearable(stale), route, nowMs)) {
             return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2);
         }
         if (Part.isBearable(stale) && read.awaitsAny(part)) {

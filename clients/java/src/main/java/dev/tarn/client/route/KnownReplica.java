@@ -28,6 +28,7 @@ public final class KnownReplica {
     private final Standing home;
     private volatile @Nullable Map<Integer, Trouble> troubles;
     private volatile long staleUntilMs = Long.MIN_VALUE;
+    private volatile boolean bearablyStale;
 
     /** @param unserved false if it only lags */
     private record Trouble(boolean unserved, long untilMs) {}
@@ -76,8 +77,9 @@ public final class KnownReplica {
         return (CALL_MS + lateMs) * (CALLS_IN_FLIGHT + calls + (random >>> 16) / 65536f);
     }
 
-    /** It answers, but not usefully: it lags badly, is catching up, or is broken. */
-    public void onStale(long nowMs) {
+    /** It answers, but not usefully: it lags badly, is catching up, or is broken. A bearable lag still keeps the promise Fresh. */
+    public void onStale(boolean bearable, long nowMs) {
+        bearablyStale = bearable;
         staleUntilMs = nowMs + TROUBLE_MS;
     }
 
@@ -110,7 +112,7 @@ public final class KnownReplica {
         if (peer.isDown() || (trouble != null && troubled && trouble.unserved)) {
             return Rank.FAILING + grade;
         }
-        if (!peer.remote) {
+        if (!peer.remote && !(home.drained && troubled)) {
             // With the log down all regions lag, so lag alone is no reason to leave.
             return (home.drained || peer.drained || (troubled && !home.keepsUp) ? Rank.HOME_AVOIDED : Rank.HOME)
                     + grade;
@@ -135,7 +137,19 @@ public final class KnownReplica {
     /** Whether it is worth asking after another replica's answer was stale. */
     public boolean mayBeFresh(int partition, long nowMs) {
         int place = Rank.place(rank(partition, 0, nowMs));
-        return nowMs >= staleUntilMs && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));
+        return nowMs >= staleUntilMs && (place == Rank.HOME || (place == Rank.ABROAD && mayLeaveHome()));
+    }
+
+    /** The same after an answer that breaks Fresh. The control state knows lag only by dataset and region, so it rules out less here. */
+    public boolean mayBeBearable(int partition, long nowMs) {
+        int place = Rank.place(rank(partition, 0, nowMs));
+        return (nowMs >= staleUntilMs || bearablyStale)
+                && place != Rank.FAILING
+                && (!peer.remote || home.drained || (region.keepsUp && mayLeaveHome()));
+    }
+
+    private boolean mayLeaveHome() {
+        return home.drained || !home.keepsUp;
     }
 
     /** Whether its last word on the partition, however old, was that it doesn't serve it. */
