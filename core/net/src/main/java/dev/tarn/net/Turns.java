@@ -28,7 +28,7 @@ public final class Turns implements Turn {
     private @Nullable Runnable work;
     private boolean working;
     private boolean underWay;
-    private boolean shedding;
+    private int cutoff;
     private long backlogNanos;
     private long startNanos;
     private long nowNanos;
@@ -59,12 +59,12 @@ public final class Turns implements Turn {
     }
 
     @Override
-    public void setShedding(boolean shedding) {
-        this.shedding = shedding;
+    public void noteCutoff(int cutoff) {
+        this.cutoff = cutoff;
     }
 
-    public boolean isShedding() {
-        return shedding;
+    public int cutoff() {
+        return cutoff;
     }
 
     /** Whether a connection is to hold its replies. If so, the task will be run to write them. */

@@ -80,7 +80,7 @@ public final class ServerNode implements RunningNode {
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS
-                ? gets -> Rests.between(
+                ? gets -> RestingGets.between(
                         CoreAlarm.between(gets, new DefaultThreadFactory("tarn-alarm", true)), reads::hasQueueAtDisk)
                 : UnaryOperator.identity();
         GetService gets = wrapping.apply(reads);

@@ -2,6 +2,8 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.protocol.get.Priority;
+import dev.tarn.protocol.get.Rests;
 import dev.tarn.protocol.runtime.ThreadRank;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,14 +17,14 @@ class RestsTest {
 
     private List<KernelThread> threads = List.of();
     private boolean queueAtDisk;
-    private boolean shedding = true;
+    private int cutoff = 3 * Priority.HALVING;
     private long nowNanos;
     private long workedNanos;
     private Rests rests = oneOf(1);
 
     private Rests oneOf(int cores) {
         List<Rests> all = new ArrayList<>();
-        all.add(new Rests(() -> threads, all, cores, 0));
+        all.add(new Rests(() -> RestingGets.neediest(threads), all, cores, 0));
         return all.getFirst();
     }
 
@@ -31,7 +33,7 @@ class RestsTest {
         for (int get = 0; get < ms * 10; get++) {
             nowNanos += 100_000;
             workedNanos += (long) (100_000 * busy);
-            restedNanos += rests.dueNanos(nowNanos, workedNanos, shedding, queueAtDisk);
+            restedNanos += rests.dueNanos(nowNanos, workedNanos, cutoff, queueAtDisk);
         }
         return restedNanos / 1e6 / ms;
     }
@@ -57,8 +59,28 @@ class RestsTest {
     @Test
     void aFullThreadThatShedsNothingRestsLaterAndLess() {
         threads = List.of(PUSH, COMPILER);
-        shedding = false;
+        cutoff = 0;
         assertThat(shareRested(1900, 1)).isZero();
+        assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
+    }
+
+    @Test
+    void aRestNeverTakesEnoughToCauseTheCutoffThatItRestsOn() {
+        threads = List.of(PUSH, COMPILER);
+        cutoff = Priority.HALVING;
+        assertThat(shareRested(1900, 1)).isZero();
+        assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
+        cutoff = 2 * Priority.HALVING;
+        assertThat(shareRested(5000, 1)).isBetween(0.06, 0.1);
+    }
+
+    @Test
+    void aQueueAtTheDiskTakesNoTimeThatAThreadNeeds() {
+        threads = List.of(PUSH, COMPILER);
+        cutoff = 0;
+        queueAtDisk = true;
+        assertThat(shareRested(5000, 0.8)).isBetween(0.06, 0.1);
+        shareRested(500, 1);
         assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
     }
 

@@ -12,8 +12,8 @@ public interface Turn {
      */
     void afterSockets(Runnable task, long backlogNanos);
 
-    /** Notes whether the line of the get that is being answered has a cutoff. */
-    default void setShedding(boolean shedding) {}
+    /** Notes the cutoff with which a queued get is being answered, for the thread's {@link Rests}. */
+    default void noteCutoff(int cutoff) {}
 
     /** Writes the replies that such a task has made so far, in one piece for each connection. */
     void sendReplies();

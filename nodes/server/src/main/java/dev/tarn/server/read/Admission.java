@@ -106,7 +106,7 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
     @Override
     public void answer(Queued get, long waitedNanos, int cutoff, boolean ofPrefix) {
         bytes -= get.request.readableBytes();
-        requireNonNull(turn).setShedding(cutoff > 0);
+        requireNonNull(turn).noteCutoff(cutoff);
         reads.serveQueued(group, get, get.inSocketNanos + waitedNanos, cutoff, ofPrefix);
     }
 
