@@ -161,7 +161,7 @@ final class BatchGet {
             return List.of();
         }
         // One refused part would waste the work on all the others.
-        if (refused || !recovery.payForRetries(nowMs)) {
+        if (refused || recovery.givesWay(proposed, nowMs) || !recovery.payForRetries(nowMs)) {
             recovery.keepBack(nowMs);
             return List.of();
         }

@@ -90,7 +90,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
                 get.recovery
                         .tenant()
                         .patience
-                        .giveUp(request.dataset(), request.patienceMs(), request.startMs(), nowMs),
+                        .giveUp(request.dataset(), request.startMs(), nowMs),
                 nowMs);
     }
 
