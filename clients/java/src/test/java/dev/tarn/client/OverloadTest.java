@@ -307,6 +307,22 @@ class OverloadTest {
         assertThat(refusedInMs).isEmpty();
     }
 
+    /** As a server does whose room for waiting reads is full, when a region has come back with its sessions. */
+    @Test
+    void refusalsOfReadsThatWaitForTheirSessionKeepNoOtherBack() {
+        cluster.nodes("").forEach(node -> node.limits = request -> request.waitMs() > 0);
+        long[] floors = new long[FakeCluster.PARTITIONS];
+        Arrays.fill(floors, 5);
+        ReadOptions ahead = ReadOptions.in(Session.fromToken(new SessionToken(1, 1, floors).encode()));
+        loop.repeat(10, () -> {
+            var unused = clients.get(0).raw("d").getAllAsync(KEYS, ahead.withTimeout(Duration.ofMillis(200)));
+        });
+        options = options.withTimeout(Duration.ofMillis(100));
+        offer(500, 5);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+        assertThat(answeredInMs.size()).isGreaterThan(2490);
+    }
+
     /** As beside a rebuild. The one that refuses has the fewest calls in flight. */
     @Test
     void aServerThatRefusesComesAfterThoseThatAreOnlySlow() {

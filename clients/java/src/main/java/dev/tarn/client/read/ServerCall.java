@@ -122,7 +122,9 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
         if (failure instanceof ShedException shed) {
             part.replica.onLoad(shed.load(), prefix, nowMs - part.sentMs, nowMs);
         }
-        if (failure.code() == ErrorCode.OVERLOADED) {
+        // A server that has no room or time for a wait may have plenty for other reads.
+        boolean ofWait = part.waitMs > 0 || (nowMs >= deadlineMs && !(failure instanceof ShedException));
+        if (failure.code() == ErrorCode.OVERLOADED && !ofWait) {
             part.replica.cutoff().guessAbove(part.priority, prefix, nowMs);
         }
         trace(failure.code().name(), ServerLoad.IDLE);
