@@ -210,6 +210,18 @@ class ManyClientsTest {
                         .build()));
     }
 
+    /** The two others are asked for a little more than they can answer. */
+    @ParameterizedTest(name = "it is {0} times as slow")
+    @ValueSource(ints = {1, 3, 5})
+    void aServerThatIsBeingEasedInRelievesNeighboursThatHaveQueues(int times) {
+        startThreeWithOneCold();
+        cluster.node("east-2").workMsPerGet = times * 1000.0 / 8700;
+        setWarming("east-2", false);
+        Period period = offer(18_500, 2);
+        assertThat(period.failed()).hasValue(0);
+        assertThat(period.p99()).isLessThan(30);
+    }
+
     @Test
     void theFirstOfThreeColdServersToEndItsWarmUpDoesntGetAllReads() {
         start(3, 100, 1);
@@ -271,6 +283,22 @@ class ManyClientsTest {
         assertThat(period.gets() - period.answeredInMs().size())
                 .as("the calls beyond one a read")
                 .isLessThan(150);
+    }
+
+    @Test
+    void callsLeaveASilentServerThoughItsNeighboursHaveQueues() {
+        start(3, 50, 1);
+        cluster.nodes("").forEach(node -> {
+            node.workMsPerGet = 1000.0 / 8700;
+            node.queuesProbes = true;
+        });
+        offer(14_000, 1);
+        cluster.node("east-0").silent = true;
+        cluster.nodes("east").forEach(node -> node.stall(30, cluster.loop.nowMs()));
+        Period period = offer(14_000, 1);
+        cluster.loop.runFor(100);
+        assertThat(period.failed()).hasValue(0);
+        assertThat(period.getsAbroad()).isZero();
     }
 
     @Test

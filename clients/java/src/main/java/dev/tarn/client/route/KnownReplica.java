@@ -104,6 +104,11 @@ public final class KnownReplica {
         return waits.isOftenLate(nowMs) && !cutoff.isBusy(nowMs) ? Rank.OFTEN_LATE : 0;
     }
 
+    /** For a server that is being spared: whether its warm-up is over and it keeps up, so that it may help others that have queues. */
+    public boolean mayRelieve(long nowMs) {
+        return !peer.warming && !peer.isLate() && !cutoff.isBusy(nowMs);
+    }
+
     /** See {@link Rank}. */
     public int rank(int partition, int priority, long nowMs) {
         int grade = grade(priority, nowMs);

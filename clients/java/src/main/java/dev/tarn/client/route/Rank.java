@@ -13,7 +13,7 @@ public final class Rank {
     static final int BRIEFLY_STALLED = 8;
 
     /** Or has just been. If that ranked better, the first of several cold servers to be done would get all their reads. */
-    static final int WARMING = 10;
+    public static final int WARMING = 10;
     /** Its cutoff is above the read's priority. A read with no better choice waits. */
     private static final int REFUSING = 12;
 
