@@ -12,6 +12,7 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.protocol.get.Rests;
 import dev.tarn.protocol.get.ServerLoad;
 import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.state.StateRelay;
@@ -34,6 +35,13 @@ public final class FakeNode {
     double workMsPerGet;
     /** What a refusal costs, as a share of that. */
     double refusalCost;
+
+    /** Which spare thread wants its core, so that its thread rests. */
+    Rests.Waiting waiting = Rests.Waiting.NONE;
+    /** How long each get takes at its {@link FakeDisk}, or 0 if all is in memory. */
+    long diskMs;
+
+    long diskStalledUntilMs;
 
     int probes;
     /** Whether probes wait behind the gets, as they do in a socket but not before a disk. */
@@ -100,6 +108,10 @@ public final class FakeNode {
     long enqueue(long nowMs) {
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + workMsPerGet;
         return Math.round(busyUntilMs - nowMs);
+    }
+
+    long diskEndMs(long startMs) {
+        return Math.max(startMs, diskStalledUntilMs) + diskMs;
     }
 
     /** As a collection does. */

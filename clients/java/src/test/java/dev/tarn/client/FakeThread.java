@@ -3,9 +3,12 @@ package dev.tarn.client;
 import dev.tarn.protocol.get.GetQueue;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.Line;
+import dev.tarn.protocol.get.Rests;
 import dev.tarn.protocol.get.ServerLoad;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -18,6 +21,7 @@ final class FakeThread implements GetQueue.Worker<FakeThread.Get> {
         final GetRequest request;
         final double sentMs;
         final Consumer<Turn> then;
+        int cutoff;
 
         Get(GetRequest request, double sentMs, Consumer<Turn> then) {
             super(request.keys().length, request.priority(), request.timeoutMs());
@@ -31,11 +35,19 @@ final class FakeThread implements GetQueue.Worker<FakeThread.Get> {
     private final Loop loop;
     private final GetQueue<Get> queue = new GetQueue<>(this);
     private final Queue<Get> sockets = new ArrayDeque<>();
+    private final FakeDisk disk;
+    private final Rests rests;
     private boolean awake;
+    private double idleMs;
+    private int lastCutoff;
 
     FakeThread(FakeNode node, Loop loop) {
         this.node = node;
         this.loop = loop;
+        disk = new FakeDisk(node, loop);
+        List<Rests> all = new ArrayList<>();
+        rests = new Rests(() -> node.waiting, all, 1, loop.nowNanos());
+        all.add(rests);
     }
 
     void take(GetRequest request, Consumer<Turn> then) {
@@ -52,6 +64,7 @@ final class FakeThread implements GetQueue.Worker<FakeThread.Get> {
     /** The simulated clock has whole milliseconds, so the thread runs ahead to the end of the present one. */
     private void run() {
         long nowMs = loop.nowMs();
+        idleMs += Math.max(0, (double) nowMs - node.busyUntilMs);
         node.busyUntilMs = Math.max(node.busyUntilMs, (double) nowMs);
         while (node.busyUntilMs < nowMs + 1 && !(sockets.isEmpty() && queue.isEmpty())) {
             for (Get get; (get = sockets.poll()) != null; ) {
@@ -66,6 +79,9 @@ final class FakeThread implements GetQueue.Worker<FakeThread.Get> {
     }
 
     private void read(Get get) {
+        long restNanos = rests.dueNanos(nowNanos(), nowNanos() - (long) (idleMs * 1e6), lastCutoff, disk.hasQueue());
+        // The kernel oversleeps by 50 microseconds.
+        node.busyUntilMs += restNanos == 0 ? 0 : (double) restNanos / 1e6 + 0.05;
         if (get.request.keys().length == 0) {
             if (queue.isEmpty()) {
                 answer(get, 0, 0, false);
@@ -86,6 +102,13 @@ final class FakeThread implements GetQueue.Worker<FakeThread.Get> {
 
     @Override
     public void answer(Get get, long waitedNanos, int cutoff, boolean ofPrefix) {
+        lastCutoff = cutoff;
+        if (node.diskMs > 0 && get.request.keys().length > 0) {
+            get.cutoff = cutoff;
+            node.busyUntilMs += node.workMs();
+            loop.schedule(Math.round(node.busyUntilMs - loop.nowMs()), () -> disk.read(get));
+            return;
+        }
         int waitedMicros = (int) (1000 * (node.busyUntilMs - get.sentMs));
         int workMicros = get.request.traced() ? (int) (1000 * node.workMs()) : 0;
         boolean says = cutoff > 0 || 1000L * waitedMicros >= ServerLoad.LEAST_WAIT_NANOS || get.request.traced();

@@ -86,12 +86,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
 
     @Override
     public void refuse(long nowMs) {
-        fail(
-                get.recovery
-                        .tenant()
-                        .patience
-                        .giveUp(request.dataset(), request.startMs(), nowMs),
-                nowMs);
+        fail(get.recovery.tenant().patience.giveUp(request.dataset(), request.startMs(), nowMs), nowMs);
     }
 
     /** After a shortage of heap, which may have taken its timer or its start. It ends by its deadline all the same. */
