@@ -7,7 +7,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.HeapShortages;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -52,6 +53,9 @@ final class Appender implements AutoCloseable {
     private static final long IDLE_MS = 200;
     private static final byte[] SENT = {};
 
+    /** A write that has waited this long for a leader that saves is refused, so that a backlog ends soon after its overload. */
+    static final long OVERLOAD_WAIT_MS = 4_000;
+
     /** Records that come faster than this are taken together, since waking the thread for each costs more than sending it. */
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -61,7 +65,8 @@ final class Appender implements AutoCloseable {
     private final Attempts attempts;
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
-    private final @Nullable Pacers pacers;
+    private final Shares shares;
+    private final boolean keepsToShares;
     private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
@@ -78,9 +83,10 @@ final class Appender implements AutoCloseable {
     private volatile boolean closed;
     private volatile boolean halted;
     private volatile @Nullable Throwable death;
+    private volatile boolean waitsForRoom;
 
     // Only the thread touches these.
-    private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
+    private final Map<String, TopicLine<Append>> lines = new LinkedHashMap<>();
     private @Nullable Producer<byte[], byte[]> producer;
     private final StallWatch stalls;
     private final Deadlines deadlines;
@@ -88,26 +94,27 @@ final class Appender implements AutoCloseable {
     private long flowingNanos = System.nanoTime();
 
     private boolean busy;
+    /** Whether the producer has put a record off since the last wait. */
+    private boolean retries;
     /** Set while a record is between two places. */
     private @Nullable Append inHand;
 
-    Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers, @Nullable Pacers pacers) {
-        this(lane, producers, pacers, null, false);
+    Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers) {
+        this(lane, producers, null, false);
     }
 
     Appender(
             TrafficClass lane,
             Function<ProducerHooks, Producer<byte[], byte[]>> producers,
-            @Nullable Pacers pacers,
             @Nullable WriterClock clock,
             boolean halts) {
-        this(lane, producers, pacers, clock, halts, new KeySharing());
+        this(lane, producers, true, clock, halts, new KeySharing());
     }
 
     Appender(
             TrafficClass lane,
             Function<ProducerHooks, Producer<byte[], byte[]>> producers,
-            @Nullable Pacers pacers,
+            boolean keepsToShares,
             @Nullable WriterClock clock,
             boolean halts,
             KeySharing sharing) {
@@ -116,9 +123,10 @@ final class Appender implements AutoCloseable {
         this.halts = halts;
         this.lane = lane;
         this.producers = producers;
-        stalls = new StallWatch();
+        stalls = new StallWatch(lane);
         deadlines = new Deadlines(lane);
-        this.pacers = pacers;
+        this.keepsToShares = keepsToShares;
+        shares = new Shares(lane == TrafficClass.BULK, this::wakeIfWaitingForRoom);
         thread = LogThreads.daemon("tarn-log-append", lane, this::run);
         thread.start();
     }
@@ -144,8 +152,10 @@ final class Appender implements AutoCloseable {
     }
 
     private Append add(Append append) {
+        // Records that wait for room would otherwise be in the producer's buffer.
+        long mostBytes = MAX_WAITING_BYTES + (waitsForRoom ? KafkaClients.PRODUCER_BUFFER_BYTES : 0);
         // A push has a window of its own, and a refusal would fail its task.
-        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES && lane != TrafficClass.BULK) {
+        if (waitingBytes.addAndGet(append.bytes()) > mostBytes && lane != TrafficClass.BULK) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
             return append;
         }
@@ -164,7 +174,7 @@ final class Appender implements AutoCloseable {
             LoggerFactory.getLogger(Appender.class).error("This client can append nothing more to the log", fatal);
         } finally {
             closed = true;
-            lines.values().forEach(line -> line.forEach(append -> refuse(append, closedError())));
+            queues().forEach(queue -> queue.forEach(append -> refuse(append, closedError())));
             for (Append append = arrivals.poll(); append != null; append = arrivals.poll()) {
                 refuse(append, closedError());
             }
@@ -186,8 +196,10 @@ final class Appender implements AutoCloseable {
                     halted |= halts && !deadlines.isIdle();
                     dropProducer();
                 }
+                retries = false;
                 lines.values().forEach(this::send);
-                lines.values().removeIf(Queue::isEmpty);
+                lines.values().removeIf(TopicLine::isEmpty);
+                waitsForRoom &= !lines.isEmpty();
                 deadlines.check();
                 if (deadlines.onlyCancelledLeft()) {
                     // It would keep them in its buffer until they expire, if their topic is gone.
@@ -202,6 +214,16 @@ final class Appender implements AutoCloseable {
         }
     }
 
+    private Stream<Deque<Append>> queues() {
+        return lines.values().stream().flatMap(TopicLine::queues);
+    }
+
+    private void wakeIfWaitingForRoom() {
+        if (waitsForRoom) {
+            arrivals.add(wakeUp);
+        }
+    }
+
     /** For the record at which the heap ran out. The producer may have queued it, or a part of it. */
     private void abandon(Append append) {
         KafkaException cause = new KafkaException("this process's heap was full");
@@ -210,7 +232,7 @@ final class Appender implements AutoCloseable {
             append.giveUp(cause);
             dropProducer();
         }
-        lines.values().forEach(line -> line.remove(append));
+        queues().forEach(queue -> queue.remove(append));
         refuse(append, notSent(ErrorCode.UNAVAILABLE, cause));
         inHand = null;
     }
@@ -239,7 +261,8 @@ final class Appender implements AutoCloseable {
         }
         long waitedFromNanos = System.nanoTime();
         long idleMs = deadlines.isIdle() ? Long.MAX_VALUE : IDLE_MS;
-        Append append = arrivals.poll(lines.isEmpty() ? idleMs : retryMs(), TimeUnit.MILLISECONDS);
+        long waitMs = lines.isEmpty() ? idleMs : retries ? retryMs() : LONGEST_RETRY_MS;
+        Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
         busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
         if (lines.isEmpty()) {
             flowingNanos = System.nanoTime();
@@ -247,7 +270,8 @@ final class Appender implements AutoCloseable {
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             if (append != wakeUp) {
                 inHand = append;
-                lines.computeIfAbsent(append.topic, unused -> new ArrayDeque<>())
+                lines.computeIfAbsent(append.topic, topic -> new TopicLine<>(shares.route(topic)))
+                        .arrived
                         .add(append);
                 inHand = null;
             }
@@ -260,58 +284,86 @@ final class Appender implements AutoCloseable {
         return Longs.constrainToRange(stuckMs / WAIT_PER_RETRY, RETRY_MS, LONGEST_RETRY_MS);
     }
 
-    private void send(Queue<Append> line) {
-        for (Append append = line.peek(); append != null; append = line.peek()) {
-            Pacer pacer = pacers == null ? null : pacers.of(producer, append.topic, append.partition);
-            boolean waits = pacer != null && !pacer.hasRoom() && !append.expired();
-            // Asked last, since cancelling a push is what may have made the room.
-            boolean cancelled = append.isCancelled();
-            if (waits && !cancelled) {
+    private void send(TopicLine<Append> line) {
+        if (keepsToShares && line.route.follow()) {
+            line.takeBack();
+        }
+        line.setAside.forEach((gate, records) -> {
+            while (!records.isEmpty() && sendFirst(records, gate) == Step.LEFT) {}
+        });
+        line.setAside.values().removeIf(Queue::isEmpty);
+        for (Append append = line.arrived.peek(); append != null; append = line.arrived.peek()) {
+            Shares.Gate gate = line.route.gate(append.partition);
+            Step step = line.setAside.containsKey(gate) ? Step.NO_ROOM : sendFirst(line.arrived, gate);
+            // One that halts sends nothing past a record that may yet be refused.
+            if (step == Step.PUT_OFF || (step == Step.NO_ROOM && halts)) {
                 return;
             }
-            inHand = append;
-            Exception refusal =
-                    cancelled ? new TarnException(ErrorCode.UNAVAILABLE, "The write was cancelled") : offer(append);
-            if (refusal == null) {
-                flowingNanos = System.nanoTime();
-                append.value = SENT;
-                stalls.sent(append.topic, append);
-                pace(append, pacer);
-                deadlines.watch(append);
-                waitingBytes.addAndGet(-append.bytes());
-            } else if (refusal instanceof TarnException known) {
-                refuse(append, known);
-            } else if (refusal instanceof AuthenticationException) {
-                refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
-            } else if (refusal instanceof AuthorizationException) {
-                refuse(append, notSent(ErrorCode.FORBIDDEN, refusal));
-            } else if (refusal.getCause() instanceof AuthorizationException hidden) {
-                // A producer that may not block reports a topic that it may not see as a timeout.
-                refuse(append, notSent(ErrorCode.FORBIDDEN, hidden));
-            } else if (!(refusal instanceof RetriableException) || append.expired()) {
-                refuse(append, notSent(ErrorCode.UNAVAILABLE, refusal));
-            } else {
+            if (step == Step.NO_ROOM) {
+                inHand = append;
+                line.arrived.remove();
+                line.setAside(gate, append);
                 inHand = null;
-                return;
             }
-            line.remove();
-            inHand = null;
         }
     }
 
-    private static void pace(Append append, @Nullable Pacer pacing) {
-        if (pacing != null) {
-            long sentNanos = System.nanoTime();
-            long bytes = append.bytes();
-            pacing.sent(bytes);
-            append.whenComplete((saved, failure) -> {
-                if (failure == null) {
-                    pacing.saved(bytes, System.nanoTime() - sentNanos);
-                } else {
-                    pacing.failed(bytes);
-                }
-            });
+    private enum Step {
+        /** It was sent or refused. */
+        LEFT,
+        NO_ROOM,
+        PUT_OFF
+    }
+
+    private Step sendFirst(Queue<Append> queue, Shares.Gate gate) {
+        Append append = queue.element();
+        boolean hasRoom = !keepsToShares || halted || gate.admits(append.partition, append.valueBytes);
+        // Asked last, since cancelling a push is what may have made the room.
+        boolean cancelled = append.isCancelled();
+        inHand = append;
+        Exception refusal = cancelled
+                ? new TarnException(ErrorCode.UNAVAILABLE, "The write was cancelled")
+                : hasRoom ? offer(append) : whyNotWait(append, gate);
+        if (refusal == null && !hasRoom) {
+            inHand = null;
+            waitsForRoom = true;
+            return Step.NO_ROOM;
+        } else if (refusal == null) {
+            flowingNanos = System.nanoTime();
+            append.value = SENT;
+            stalls.sent(append.topic, append);
+            append.countAt(gate);
+            deadlines.watch(append);
+            waitingBytes.addAndGet(-append.bytes());
+        } else if (refusal instanceof TarnException known) {
+            refuse(append, known);
+        } else if (refusal instanceof AuthenticationException) {
+            refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
+        } else if (refusal instanceof AuthorizationException) {
+            refuse(append, notSent(ErrorCode.FORBIDDEN, refusal));
+        } else if (refusal.getCause() instanceof AuthorizationException hidden) {
+            // A producer that may not block reports a topic that it may not see as a timeout.
+            refuse(append, notSent(ErrorCode.FORBIDDEN, hidden));
+        } else if (!(refusal instanceof RetriableException) || append.expired()) {
+            refuse(append, notSent(ErrorCode.UNAVAILABLE, refusal));
+        } else {
+            inHand = null;
+            retries = true;
+            return Step.PUT_OFF;
         }
+        queue.remove();
+        inHand = null;
+        return Step.LEFT;
+    }
+
+    /** Null while a record may go on waiting for room. An overload only slows a push or a sequence down, since a refusal would end it. */
+    private @Nullable Exception whyNotWait(Append append, Shares.Gate gate) {
+        if (lane != TrafficClass.BULK && !halts && Math.min(append.waitedMs(), gate.savingForMs()) > OVERLOAD_WAIT_MS) {
+            return new TarnException(
+                    ErrorCode.OVERLOADED,
+                    "The log is getting more writes than it can save. This one was not sent, so send it again later");
+        }
+        return append.expired() ? new TimeoutException("Its leader had no room") : null;
     }
 
     /** Returns why the producer did not take the record, or null if it did. */
@@ -324,7 +376,7 @@ final class Appender implements AutoCloseable {
         }
         try {
             if (producer == null) {
-                producer = producers.apply(new ProducerHooks(identities, attempts));
+                producer = producers.apply(new ProducerHooks(identities, attempts, shares));
             }
             Exception obstacle = identities.obstacle(producer, append.topic, append.identity);
             if (obstacle != null) {
@@ -350,6 +402,7 @@ final class Appender implements AutoCloseable {
         if (producer != null) {
             Producer<byte[], byte[]> dropped = producer;
             producer = null;
+            shares.dropProducer();
             dropped.close(Duration.ofSeconds(1));
         }
     }
@@ -422,6 +475,9 @@ final class Appender implements AutoCloseable {
 
         volatile boolean givenUp;
 
+        /** The bytes that its gate has let through, once it is among them. */
+        private @Nullable AtomicLong counted;
+
         Append(String topic, long identity, int partition, byte[] value, Log.@Nullable Ends ends, int index) {
             this.ends = ends;
             this.index = index;
@@ -440,6 +496,7 @@ final class Appender implements AutoCloseable {
                 unsaved.decrementAndGet();
             }
             boolean first = super.complete(saved);
+            uncount();
             if (first && ends != null) {
                 ends.ended(index, saved.offset(), null);
             }
@@ -449,10 +506,29 @@ final class Appender implements AutoCloseable {
         @Override
         public boolean completeExceptionally(Throwable failure) {
             boolean first = super.completeExceptionally(failure);
+            uncount();
             if (first && ends != null) {
                 ends.ended(index, -1, failure);
             }
             return first;
+        }
+
+        @Override
+        public boolean cancel(boolean interrupts) {
+            boolean cancelled = super.cancel(interrupts);
+            uncount();
+            return cancelled;
+        }
+
+        synchronized void countAt(Shares.Gate gate) {
+            counted = isDone() ? null : gate.sent(bytes());
+        }
+
+        private synchronized void uncount() {
+            if (counted != null) {
+                counted.addAndGet(-bytes());
+                counted = null;
+            }
         }
 
         @Override
@@ -511,9 +587,12 @@ final class Appender implements AutoCloseable {
 
         /** A push that is slow, but gets on, may wait for any time. */
         boolean expired() {
-            long waitedNanos = System.nanoTime() - arrivalNanos;
-            long stuckNanos = pacers == null ? waitedNanos : Math.min(waitedNanos, pacers.nanosSinceSave());
-            return TimeUnit.NANOSECONDS.toMillis(stuckNanos) > lane.deliveryTimeoutMs;
+            return waitedMs() > lane.deliveryTimeoutMs
+                    && (lane != TrafficClass.BULK || shares.sinceSaveMs() > lane.deliveryTimeoutMs);
+        }
+
+        long waitedMs() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
         }
 
         @Override

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between a producer and its network client, to put each request through {@link Attempts}. Kafka has no hook for a
+ * Stands between a producer and its network client, to put each request through {@link Attempts}, {@link Patience} and {@link Shares}. Kafka has no hook for a
  * retry, and no way to call a record back. {@code AbandonedWritesIT} fails if a new Kafka goes round this.
  */
 final class AttemptHook extends AbstractInvocationHandler {
@@ -48,12 +49,17 @@ final class AttemptHook extends AbstractInvocationHandler {
 
     private final KafkaClient network;
     private final Attempts attempts;
+    private final Shares shares;
+    private final Metadata metadata;
+    private final Patience patience = new Patience();
     private final boolean stamps;
     private volatile @Nullable KafkaProducer<?, ?> producer;
 
-    AttemptHook(KafkaClient network, Attempts attempts, boolean stamps) {
+    AttemptHook(KafkaClient network, Metadata metadata, Attempts attempts, Shares shares, boolean stamps) {
         this.network = network;
+        this.metadata = metadata;
         this.attempts = attempts;
+        this.shares = shares;
         this.stamps = stamps;
     }
 
@@ -64,6 +70,7 @@ final class AttemptHook extends AbstractInvocationHandler {
     /** Before it is given a record. */
     void serve(KafkaProducer<?, ?> owner) {
         producer = owner;
+        shares.useProducer(topic -> metadata.fetch().partitionsForTopic(topic), network::wakeup);
     }
 
     @Override
@@ -74,23 +81,38 @@ final class AttemptHook extends AbstractInvocationHandler {
                 && arguments[0] instanceof String node
                 && arguments[1] instanceof ProduceRequest.Builder request
                 && arguments[5] instanceof RequestCompletionHandler sender) {
-            Map<Place, ProducerBatch> batches = prepare(node, (ProduceRequestData) read(REQUEST_DATA, request));
-            if (stamps && arguments[4] instanceof Integer timeoutMs) {
-                arguments[4] = attempts.timeoutMs(node, timeoutMs);
-            }
+            ProduceRequestData data = (ProduceRequestData) read(REQUEST_DATA, request);
+            Map<Place, ProducerBatch> batches = prepare(node, data);
+            List<TopicPartition> partitions = data.topicData().stream()
+                    .flatMap(topic -> topic.partitionData().stream()
+                            .map(partition -> new TopicPartition(topic.name(), partition.index())))
+                    .toList();
+            // The leader answers a slow save shortly before the time that the request names.
+            data.setTimeoutMs(patience.begin(node, partitions, data.timeoutMs(), (Long) requireNonNull(arguments[2])));
+            arguments[4] = data.timeoutMs();
             arguments[5] = (RequestCompletionHandler) response -> {
-                batches.keySet()
-                        .retainAll(attempts.ended(
-                                node, (ProduceResponse) response.responseBody(), response.requestLatencyMs()));
-                sender.onComplete(response);
+                ProduceResponse answer = (ProduceResponse) response.responseBody();
+                patience.ended(node, response.requestLatencyMs(), response.receivedTimeMs());
+                batches.keySet().retainAll(attempts.ended(node, answer, response.requestLatencyMs()));
+                shares.answered(node, answer, () -> sender.onComplete(response));
                 batches.values().forEach(AttemptHook::skipBackoff);
             };
+        } else if (method.getName().equals("poll") && arguments[1] instanceof Long nowMs) {
+            patience.replaced(this::hasOtherLeader, nowMs).forEach(network::disconnect);
+            shares.sendAsks(network, nowMs);
         }
         try {
             return method.invoke(network, arguments);
         } catch (InvocationTargetException thrown) {
             throw requireNonNull(thrown.getCause());
         }
+    }
+
+    private boolean hasOtherLeader(TopicPartition partition, String node) {
+        return metadata.currentLeader(partition)
+                .leader
+                .filter(leader -> !leader.idString().equals(node))
+                .isPresent();
     }
 
     private Map<Place, ProducerBatch> prepare(String node, ProduceRequestData request) {

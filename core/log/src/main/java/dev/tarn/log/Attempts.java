@@ -1,7 +1,6 @@
 package dev.tarn.log;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
 import dev.tarn.log.AttemptStamps.PutOff;
 import dev.tarn.protocol.runtime.Drift;
 import java.nio.ByteBuffer;
@@ -89,13 +88,6 @@ final class Attempts {
 
     private synchronized @Nullable Reading clockOf(String node) {
         return clocks.get(node);
-    }
-
-    /** A node that answers just in time gets up to half as long again, since a batch that misses an answer misses its turn. */
-    synchronized int timeoutMs(String node, int usualMs) {
-        Reading clock = clocks.get(node);
-        long neededMs = clock == null ? 0 : clock.tookMs + 2 * SLACK_MS;
-        return (int) Longs.constrainToRange(neededMs, usualMs, usualMs * 3L / 2);
     }
 
     /** Whether a far node has just put a batch off. Any other request to it could then make that batch miss its turn. */

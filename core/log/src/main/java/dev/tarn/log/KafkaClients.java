@@ -28,6 +28,7 @@ public final class KafkaClients {
     private static final int ADMIN_TIMEOUT_MS = 15_000;
     private static final long BULK_SILENCE_MS = 3_000;
     private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
+    static final long PRODUCER_BUFFER_BYTES = shareOfHeap(12, MIN_BUFFER_BYTES, 256 << 20);
     private static final AtomicInteger MADE = new AtomicInteger();
 
     private final ClusterConfig cluster;
@@ -70,6 +71,11 @@ public final class KafkaClients {
     Producer<byte[], byte[]> producer(TrafficClass lane, ProducerHooks hooks) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
+        if (lane == TrafficClass.BULK) {
+            // A pusher may wait long for its turn, and would pay a handshake for each.
+            settings.remove(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG);
+            settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, (int) BULK_SILENCE_MS);
+        }
         boolean stamps = lane == TrafficClass.LIVE;
         KafkaProducer<byte[], byte[]> producer =
                 LogThreads.withOwnClassLoader(() -> SteadyProducers.create(settings, hooks, stamps));
@@ -95,7 +101,7 @@ public final class KafkaClients {
         // the first for ever as out of order.
         settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaLayout.MAX_BATCH_BYTES);
-        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(12, MIN_BUFFER_BYTES, 256 << 20));
+        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, PRODUCER_BUFFER_BYTES);
         return settings;
     }
 

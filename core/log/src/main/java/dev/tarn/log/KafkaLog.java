@@ -50,7 +50,6 @@ public final class KafkaLog implements Log {
     private final String region;
     private final LoadingCache<Topic, String> names;
     private final int bulkProducers;
-    private final Pacers pacers = new Pacers();
     private final Map<Producing, Appender> appenders = new HashMap<>();
     private final Map<TrafficClass, List<SharedFetcher>> readers = new EnumMap<>(TrafficClass.class);
     private boolean closed;
@@ -169,7 +168,7 @@ public final class KafkaLog implements Log {
         return new Appender(
                 lane,
                 hooks -> clients.producer(lane, hooks),
-                lane == TrafficClass.BULK && !UNLIMITED ? pacers : null,
+                lane == TrafficClass.LIVE || (lane == TrafficClass.BULK && !UNLIMITED),
                 lane == TrafficClass.LIVE ? clock : null,
                 parent != null,
                 sharing);

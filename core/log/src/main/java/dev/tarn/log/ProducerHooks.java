@@ -1,8 +1,8 @@
 package dev.tarn.log;
 
 /** What an appender has Kafka's producer call. */
-record ProducerHooks(TopicIdentities identities, Attempts attempts) {
+record ProducerHooks(TopicIdentities identities, Attempts attempts, Shares shares) {
     ProducerHooks() {
-        this(new TopicIdentities(), new Attempts(new KeySharing()));
+        this(new TopicIdentities(), new Attempts(new KeySharing()), new Shares(false, () -> {}));
     }
 }

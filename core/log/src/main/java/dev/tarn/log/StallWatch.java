@@ -12,19 +12,24 @@ import org.jspecify.annotations.Nullable;
  * and may then ask another broker of the same lost region, which costs a timeout more. For one thread.
  */
 final class StallWatch {
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** One open append stands for all. One that ends is replaced, so the watch comes to rest on a stalled one. */
     private record Sample(String topic, Future<?> result) {}
 
+    private final long patienceNanos;
     private @Nullable Sample sample;
     private long dueNanos;
+
+    StallWatch(TrafficClass lane) {
+        // A push's blocks take over a second whenever it fills a leader's window.
+        patienceNanos = TimeUnit.SECONDS.toNanos(lane == TrafficClass.BULK ? 3 : 1);
+    }
 
     void sent(String topic, Future<?> result) {
         if (sample == null || sample.result.isDone()) {
             sample = new Sample(topic, result);
-            dueNanos = System.nanoTime() + PATIENCE_NANOS;
+            dueNanos = System.nanoTime() + patienceNanos;
         }
     }
 

@@ -75,7 +75,7 @@ final class SteadyProducers {
                                 "[Producer clientId=" + config.getString(ProducerConfig.CLIENT_ID_CONFIG) + "] "),
                         config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG))
                 .newClient(metadata, config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION), versions);
-        AttemptHook hook = new AttemptHook(network, hooks.attempts(), stamps);
+        AttemptHook hook = new AttemptHook(network, metadata, hooks.attempts(), hooks.shares(), stamps);
         try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,

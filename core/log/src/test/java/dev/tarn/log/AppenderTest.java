@@ -34,13 +34,10 @@ class AppenderTest {
     @Test
     void aDeniedRetryMayFollowAnAttemptThatWasSaved() throws InterruptedException {
         CompletableFuture<Attempts> attempts = new CompletableFuture<>();
-        try (Appender appender = new Appender(
-                TrafficClass.LIVE,
-                hooks -> {
-                    attempts.complete(hooks.attempts());
-                    return producer;
-                },
-                null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, hooks -> {
+            attempts.complete(hooks.attempts());
+            return producer;
+        })) {
             assertThat(denied(appender, () -> attempts.join().ended("1", null, 0)))
                     .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
             assertThat(denied(appender, () -> {})).isEqualTo(ErrorCode.FORBIDDEN);
@@ -66,7 +63,7 @@ class AppenderTest {
                         return new CompletableFuture<>();
                     }
                 };
-        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> recovering, null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> recovering)) {
             assertThat(appender.append("topic", 0, 0, new byte[1]).join().offset())
                     .isEqualTo(7);
         }
@@ -78,7 +75,7 @@ class AppenderTest {
         WriterClock clock = new WriterClock(() -> 0);
         clock.told(500_000, 0);
         CompletableFuture<RecordMetadata> aborted;
-        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null, clock, true)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, clock, true)) {
             aborted = appender.append("topic", 0, 0, new byte[1]);
             while (!producer.errorNext(new KafkaException("Producer is closed forcefully."))) {
                 Thread.onSpinWait();
@@ -95,15 +92,12 @@ class AppenderTest {
     @Test
     void aPassingShortageOfHeapFailsOnlyTheWriteThatMetIt() {
         AtomicBoolean isShort = new AtomicBoolean(true);
-        try (Appender appender = new Appender(
-                TrafficClass.LIVE,
-                unused -> {
-                    if (isShort.getAndSet(false)) {
-                        throw new OutOfMemoryError();
-                    }
-                    return producer;
-                },
-                null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> {
+            if (isShort.getAndSet(false)) {
+                throw new OutOfMemoryError();
+            }
+            return producer;
+        })) {
             assertThatThrownBy(appender.append("topic", 0, 0, new byte[1])::join)
                     .hasMessageContaining("heap was full");
             CompletableFuture<RecordMetadata> next = appender.append("topic", 0, 0, new byte[1]);
@@ -116,12 +110,9 @@ class AppenderTest {
 
     @Test
     void whatEndsItsThreadIsToldToEveryWriter() {
-        try (Appender appender = new Appender(
-                TrafficClass.LIVE,
-                unused -> {
-                    throw new NoClassDefFoundError("ProducerConfig");
-                },
-                null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> {
+            throw new NoClassDefFoundError("ProducerConfig");
+        })) {
             for (int write = 0; write < 2; write++) {
                 assertThat(appender.append("topic", 0, 0, new byte[1]))
                         .failsWithin(PATIENCE)
@@ -133,7 +124,7 @@ class AppenderTest {
 
     @Test
     void anAppendEndsThoughTheProducerNeverAnswers() {
-        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer)) {
             assertThat(appender.append("topic", 0, 0, new byte[1])
                             .handle((saved, failure) ->
                                     TarnException.from(failure).code())
@@ -144,7 +135,7 @@ class AppenderTest {
 
     @Test
     void oneThatHaltsAbortsItsProducerAtTheFirstFailureAndSendsNoMore() throws InterruptedException {
-        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null, null, true)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null, true)) {
             assertThat(denied(appender, () -> {})).isNotNull();
             assertThat(producer.closed()).isTrue();
             assertThat(appender.append("topic", 0, 0, new byte[1])
@@ -157,11 +148,10 @@ class AppenderTest {
     }
 
     @Test
-    void cancelledAppendsLeaveThePacerTheLineAndTheProducer() {
+    void cancelledAppendsLeaveTheShareTheLineAndTheProducer() {
         MockProducer<byte[], byte[]> next =
                 new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
-        try (Appender appender =
-                new Appender(TrafficClass.BULK, unused -> producer.closed() ? next : producer, new Pacers())) {
+        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer.closed() ? next : producer)) {
             CompletableFuture<?> fillsTheWindow = appender.append("deleted", 0, 0, new byte[16 << 20]);
             CompletableFuture<?> waits = appender.append("deleted", 0, 0, new byte[1]);
             await().atMost(PATIENCE).until(() -> !producer.history().isEmpty());
@@ -178,9 +168,9 @@ class AppenderTest {
     }
 
     @Test
-    void aPushsWholeWindowMayWaitForThePacer() {
+    void aPushsWholeWindowMayWaitForItsTurn() {
         byte[] block = new byte[1 << 20];
-        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer, new Pacers())) {
+        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer)) {
             for (int i = 0; i < 256; i++) {
                 assertThat(appender.append("push", 0, 0, block)).isNotDone();
             }

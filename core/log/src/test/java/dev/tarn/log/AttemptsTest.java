@@ -71,10 +71,8 @@ class AttemptsTest {
     }
 
     @Test
-    void aFarBatchThatWasOvertakenGoesAgainAtOnceAndHasTimeForItsAnswer() {
-        assertThat(attempts.timeoutMs("1", 2_000)).isEqualTo(2_000);
+    void aFarBatchThatWasOvertakenGoesAgainAtOnce() {
         assertThat(putOff()).containsExactly(new Attempts.Place(TOPIC, 0));
-        assertThat(attempts.timeoutMs("1", 2_000)).isBetween(2_300, 3_000);
     }
 
     @Test

@@ -73,7 +73,7 @@ class StuckClientsTest {
     @Test
     void aWriteThatExpiredInItsOnlyAttemptSpoilsNoLaterOne() throws Exception {
         try (MockBrokers brokers = new MockBrokers();
-                Appender appender = new Appender(TrafficClass.LIVE, unused -> brokers.producerWithOneAttempt(), null)) {
+                Appender appender = new Appender(TrafficClass.LIVE, unused -> brokers.producerWithOneAttempt())) {
             appender.append(TOPIC, 0, 0, new byte[1]).join();
             brokers.cutOff = true;
             appender.append(TOPIC, 0, 0, new byte[1]);
@@ -246,7 +246,7 @@ class StuckClientsTest {
 
         Appender liveAppender() {
             KafkaClients clients = new KafkaClients(cluster());
-            return new Appender(TrafficClass.LIVE, hooks -> clients.producer(TrafficClass.LIVE, hooks), null);
+            return new Appender(TrafficClass.LIVE, hooks -> clients.producer(TrafficClass.LIVE, hooks));
         }
 
         Producer<byte[], byte[]> producerWithOneAttempt() {

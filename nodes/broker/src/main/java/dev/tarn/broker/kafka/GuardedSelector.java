@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +64,7 @@ final class GuardedSelector extends Selector {
 
     private static final long SWEEP_MS = 250;
     private static final int CLIENT_ID_AT = 10;
+    private static final int MESSAGES_PER_HANDSHAKE = 8;
 
     /** Where a connection stood when it was last seen to have moved. */
     private static final class Caller {
@@ -78,6 +82,8 @@ final class GuardedSelector extends Selector {
     private final int mostConnections;
     private final Time time;
     private final AtomicBoolean hangsUp = new AtomicBoolean();
+    private final Deque<KafkaChannel> ungreeted = new ArrayDeque<>();
+    private int lastMessages;
     private long sweptMs;
 
     GuardedSelector(
@@ -128,10 +134,38 @@ final class GuardedSelector extends Selector {
         wakeup();
     }
 
+    /** A connection with TLS first waits for its handshake's turn. */
+    @Override
+    public void register(String id, SocketChannel socket) throws IOException {
+        super.register(id, socket);
+        KafkaChannel channel = channel(id);
+        if (!channel.ready()) {
+            channel.selectionKey().interestOps(0);
+            ungreeted.add(channel);
+        }
+    }
+
+    /**
+     * A handshake costs as much as dozens of requests, so only a few begin between two turns of the other connections. The
+     * newest go first. In a crowd the older ones' callers have given up, and serving those would leave time for nobody.
+     */
+    private void beginHandshakes() {
+        int left = 1 + lastMessages / MESSAGES_PER_HANDSHAKE;
+        while (left > 0 && !ungreeted.isEmpty()) {
+            SelectionKey key = ungreeted.removeLast().selectionKey();
+            if (key.isValid()) {
+                key.interestOps(SelectionKey.OP_READ);
+                left--;
+            }
+        }
+    }
+
     /** It judges only after it has read and written, so that a pause of this process is held against no caller. */
     @Override
     public void poll(long timeoutMs) throws IOException {
-        super.poll(timeoutMs);
+        beginHandshakes();
+        super.poll(ungreeted.isEmpty() ? timeoutMs : 0);
+        lastMessages = completedReceives().size() + completedSends().size();
         long nowMs = nowMs(time);
         for (NetworkReceive request : completedReceives()) {
             Caller caller = requireNonNull(callers.get(request.source()));
@@ -187,6 +221,7 @@ final class GuardedSelector extends Selector {
                     .limit(excess)
                     .forEach(this::drop);
         }
+        ungreeted.removeIf(channel -> !channel.selectionKey().isValid());
     }
 
     private Caller look(KafkaChannel channel, long nowMs) {

@@ -48,6 +48,7 @@ import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.replica.ClientMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -78,6 +79,7 @@ import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.LogReadResult;
+import org.apache.kafka.storage.internals.log.RecordValidationStats;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,7 @@ public final class SyncedReplication extends ReplicaManager {
     private final WaitingFetches fetches;
     private final SpanBatches spans;
     private volatile @Nullable FetchSessions sessions;
+    private final Admission admission;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(
@@ -135,6 +138,9 @@ public final class SyncedReplication extends ReplicaManager {
         this.producers = producers;
         spans = new SpanBatches(rules::allowsSpans);
         time = broker.time();
+        SaveWindow window = new SaveWindow(HeapShares.OWN.brokerRequestBytes() / 2, Time.SYSTEM::hiResClockMs);
+        broker.kafkaScheduler().schedule("tarn-window", window::tick, SaveWindow.TICK_MS, SaveWindow.TICK_MS);
+        admission = new Admission(window);
         fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
     }
 
@@ -210,6 +216,37 @@ public final class SyncedReplication extends ReplicaManager {
         Partition partition = new GuardedPartition(name, topicId, time, this, rules, spans, syncer.threads());
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
+    }
+
+    @Override
+    public void handleProduceAppend(
+            long timeoutMs,
+            short acks,
+            boolean internal,
+            String transaction,
+            scala.collection.Map<TopicIdPartition, MemoryRecords> asked,
+            Function1<scala.collection.Map<TopicIdPartition, PartitionResponse>, BoxedUnit> respond,
+            Function1<scala.collection.Map<TopicIdPartition, RecordValidationStats>, BoxedUnit> validated,
+            RequestLocal local,
+            AddPartitionsToTxnManager.TransactionSupportedOperation operation) {
+        admission.handle(
+                timeoutMs,
+                acks,
+                CollectionConverters.asJava(asked),
+                results -> respond.apply(CollectionConverters.asScala(results)),
+                (waitMs, answer) -> super.handleProduceAppend(
+                        waitMs,
+                        acks,
+                        internal,
+                        transaction,
+                        asked,
+                        results -> {
+                            answer.accept(CollectionConverters.asJava(results));
+                            return BoxedUnit.UNIT;
+                        },
+                        validated,
+                        local,
+                        operation));
     }
 
     /** Here, since Kafka would log a stack trace for each refusal by the partition, and not tell the writer why. */

@@ -10,7 +10,11 @@ import java.util.stream.IntStream;
  *
  * @param eligible those that are out of sync, but have every saved record and so could lead
  */
-record Partition(int leader, int[] replicas, int[] inSync, int[] eligible, Need need) {
+record Partition(int leader, int[] replicas, int[] inSync, int[] eligible, Need need, boolean isPush) {
+    Partition(int leader, int[] replicas, int[] inSync, int[] eligible, Need need) {
+        this(leader, replicas, inSync, eligible, need, false);
+    }
+
     /** How many copies must be in sync for it to save, and in how many regions. */
     record Need(int copies, long regions, IntFunction<String> regionOf) {
         boolean isMetBy(int[] brokers) {

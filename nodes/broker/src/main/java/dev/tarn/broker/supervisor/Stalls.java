@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Deposes a leader under which a partition saves nothing, though its other copies could, whatever the cause. It does no
+ * Deposes a leader under which a partition saves nothing, though its other copies could, whatever the cause. A push's
+ * partition doesn't count, since a push can wait, and the cure costs the node all its streams too. It does no
  * I/O, and is for one thread in one epoch of the quorum.
  */
 final class Stalls {
@@ -101,6 +102,7 @@ final class Stalls {
     private static boolean isHeldUp(Partition partition, Brokers brokers) {
         int leader = partition.leader();
         return leader >= 0
+                && !partition.isPush()
                 && (!partition.need().isMetBy(partition.inSync()) || brokers.stuck.contains(leader))
                 && partition.couldSaveOn(copy -> copy != leader && brokers.fit.contains(copy), brokers.links);
     }

@@ -323,7 +323,8 @@ public final class Supervisor implements AutoCloseable {
             for (PartitionRegistration state : topic.partitions().values()) {
                 long regions = guarded ? MoveRules.regions(image, MoveRules.settled(state)) / 2 + 1 : 1;
                 Partition.Need need = new Partition.Need(needed, regions, regionOf);
-                partitions.add(new Partition(state.leader, state.replicas, state.isr, state.elr, need));
+                partitions.add(new Partition(
+                        state.leader, state.replicas, state.isr, state.elr, need, KafkaLayout.isBatch(topic.name())));
             }
         }
         return partitions;

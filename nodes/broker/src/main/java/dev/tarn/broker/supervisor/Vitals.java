@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.LogVitals;
@@ -92,7 +93,8 @@ final class Vitals {
             }
         });
         leads = next;
-        return next.values().stream()
+        // A push that waits is no reason to depose a node.
+        return Maps.filterKeys(next, partition -> !KafkaLayout.isBatch(partition.topic())).values().stream()
                 .filter(seen -> seen.lead.waits())
                 .mapToLong(seen -> nowMs - seen.sinceMs)
                 .max()

@@ -44,6 +44,7 @@ class GuardedSelectorTest {
     private final Map<String, SocketChannel> callers = new HashMap<>();
     private final List<String> received = new ArrayList<>();
     private final List<String> closed = new ArrayList<>();
+    private final List<String> greeted = new ArrayList<>();
     private ServerSocketChannel port;
     private GuardedSelector selector;
 
@@ -85,6 +86,19 @@ class GuardedSelectorTest {
         }
         greet("newcomer");
         assertThat(closed).allMatch(name -> name.startsWith("shy"));
+    }
+
+    @Test
+    void aCrowdShakesHandsNewestFirstAndBetweenOtherRequests() throws IOException {
+        greet(GuardedSelector.FOLLOWER);
+        for (int i = 0; i < 10; i++) {
+            accept("shy" + i);
+            callers.get("shy" + i).write(ByteBuffer.allocate(1));
+        }
+        send(GuardedSelector.FOLLOWER, 100, 100);
+        pollUntil(() -> received.contains(GuardedSelector.FOLLOWER));
+        assertThat(greeted).contains("shy9").doesNotContain("shy0");
+        pollUntil(() -> greeted.contains("shy0"));
     }
 
     @Test
@@ -148,12 +162,16 @@ class GuardedSelectorTest {
     }
 
     private void connect(String name) throws IOException {
+        accept(name);
+        poll();
+    }
+
+    private void accept(String name) throws IOException {
         callers.put(name, SocketChannel.open(port.getLocalAddress()));
         SocketChannel accepted = port.accept();
         accepted.configureBlocking(false);
         selector.register(name, accepted);
         nowMs++;
-        poll();
     }
 
     private void greet(String name) throws IOException {
@@ -191,13 +209,19 @@ class GuardedSelectorTest {
         closed.addAll(selector.disconnected().keySet());
     }
 
-    private static final class Channels implements ChannelBuilder {
+    private final class Channels implements ChannelBuilder {
         @Override
         public KafkaChannel buildChannel(
                 String id, SelectionKey key, int largest, MemoryPool pool, ChannelMetadataRegistry registry) {
             Authenticator greeter = mock(Authenticator.class);
             when(greeter.complete()).thenReturn(!id.startsWith("shy"));
-            return new KafkaChannel(id, new PlaintextTransportLayer(key), () -> greeter, largest, pool, registry);
+            PlaintextTransportLayer transport = new PlaintextTransportLayer(key);
+            return new KafkaChannel(id, transport, () -> greeter, largest, pool, registry) {
+                @Override
+                public void prepare() {
+                    greeted.add(id);
+                }
+            };
         }
 
         @Override

@@ -55,6 +55,12 @@ class StallsTest {
     }
 
     @Test
+    void aPushThatWaitsDeposesNobody() {
+        Partition push = new Partition(1, ALL, ALONE.inSync(), ALONE.eligible(), ANY_TWO, true);
+        assertThat(watch(60_000, List.of(push, WHOLE), SOUND)).isEmpty();
+    }
+
+    @Test
     void itStaysWhereNoOtherCouldSave() {
         Partition lastHolder = new Partition(1, ALL, new int[] {1}, NONE, ANY_TWO);
         Stalls.Brokers oneUnfit = new Stalls.Brokers(Set.of(), Set.of(1, 2), SOUND.links());
