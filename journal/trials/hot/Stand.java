@@ -69,7 +69,27 @@ public class Stand {
         RpcServer.start(new ClusterConfig("c", List.of()), "127.0.0.1", Integer.parseInt(a[1]),
                 new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, ReplySlabs.forCores(1)));
         System.out.println("up");
-        Thread.sleep(3_600_000);
+        SplittableRandom random = new SplittableRandom(2);
+        for (int round = 0; round < 14_400; round++) {
+            Thread.sleep(250);
+            write(replicas, partitions, random, Integer.getInteger("writes", 0) / 4);
+        }
+    }
+
+    /** With -Dwrites, so many a second arrive, gathered as on a server of one core. */
+    static void write(List<Replica> replicas, int[] partitions, SplittableRandom random, int writes) {
+        Map<Integer, List<Map.Entry<byte[], byte[]>>> rows = new HashMap<>();
+        for (int i = 0; i < writes; i++) {
+            int n = (int) ((long) (Math.pow(partitions.length, random.nextDouble()) - 1) * 7919 % partitions.length);
+            rows.computeIfAbsent(partitions[n], _ -> new ArrayList<>()).add(Map.entry(key(n), PackedValues.tryPack(value(n)).orElse(value(n))));
+        }
+        rows.forEach((p, own) -> {
+            StreamStore stream = replicas.get(p).stream();
+            long offset = stream.state().position();
+            StreamChunkBuilder chunk = new StreamChunkBuilder(offset);
+            for (var row : own) chunk.add(new StreamEntry(row.getKey(), offset++, StreamEntry.Kind.PUT, row.getValue()));
+            stream.apply(chunk.finish(offset, 1, LogClock.at(0)));
+        });
     }
 
     static void fill(Base base, StreamStore stream, int[] partitions, int p) {

@@ -47,4 +47,4 @@ int main(int k,char**a){keys=atoi(a[1]),batch=atoi(a[2]),rate=atoi(a[3]),conns=a
  for(int i=7;i<k;i++)sscanf(a[i],"%d:%d",port+servers,pid+servers),lat[servers++]=malloc(200000000);
  pthread_barrier_init(&bar,0,T);pthread_t t[T];for(long i=0;i<T;i++)pthread_create(t+i,0,run,(void*)i);for(int i=0;i<T;i++)pthread_join(t[i],0);
  for(int v=0;v<servers;v++)for(int r=0;r<rounds;r++)done[v][r]=1000*cpu[v][r]/cpu[0][r];
- for(int v=0;v<servers;v++){qsort(cpu[v],rounds,8,cmp);qsort(done[v],rounds,8,cmp);qsort(lat[v],count[v],8,cmp);printf("%ld ns (x%.3f, p99 %.1f ms) | ",cpu[v][rounds/2]/10,done[v][rounds/2]/1e3,lat[v][count[v]*99/100]/1e6);}printf("%ld refused\n",refused);}
+ for(int v=0;v<servers;v++){qsort(cpu[v],rounds,8,cmp);qsort(done[v],rounds,8,cmp);qsort(lat[v],count[v],8,cmp);printf("%ld ns (x%.3f, p95 %.1f, p99 %.1f ms) | ",cpu[v][rounds/2]/10,done[v][rounds/2]/1e3,lat[v][count[v]*95/100]/1e6,lat[v][count[v]*99/100]/1e6);}printf("%ld refused\n",refused);}

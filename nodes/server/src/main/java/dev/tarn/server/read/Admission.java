@@ -38,7 +38,8 @@ final class Admission implements GetQueue.Worker<Admission.Queued> {
         final long inSocketNanos = group.waitedNanos;
 
         Queued(ByteBuf request, Exchange exchange, int keys, int priority, int timeoutMs) {
-            super(keys, priority, timeoutMs, exchange.connection());
+            // A probe keeps its place at the end of its line.
+            super(keys, priority, timeoutMs, RequestCodec.datasetIdOf(request) == 0 ? null : exchange.connection());
             this.request = request;
             this.exchange = exchange;
             bytes += request.readableBytes();
