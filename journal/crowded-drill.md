@@ -109,7 +109,7 @@ The last row gained nothing in the model: its two pushes took 55 and 47 s, again
 
 [BoringSSL's engine under Kafka](trials/drill/kafka-on-boringssl.patch) passed its unit tests, with Kafka's own transport and either engine at the other end. Its first form kept every log node from starting, which the integration tests showed,
 but only after it had gone to the pilot's machines. Mended, it **hung a push** there: the log nodes' network threads were busy in `FileRecords.writeTo`, followers lost their connections, and 490 MB were not written after 55 s.
-With the JDK's engine the same push took 20 s. The cause was not found, and the gain was never measured. Whoever tries again should first test `transferFrom` against a full socket.
+With the JDK's engine the same push took 20 s. The cause was not found, and the gain was never measured. Whoever tries again should first test `transferFrom` against a full socket. [A later entry](cheap-tls.md) has the cause.
 
 ### The run of 3 × 200
 
