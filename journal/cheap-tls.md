@@ -45,7 +45,7 @@ Cells are CPU-seconds for a gigabyte, with all threads, for three runs. Figures 
 | The first push with `TARN_CROWDED`, one run | Log node | 115.5 | 12.3 | |
 | | Server | 42.2 | 7.6 | |
 
-The last push was served after 43.1 s before, and after 6.6 s now. In all six runs the three log nodes, their servers and the writers shared four cores, and no write of the stream failed.
+That crowded push was served after 43.1 s before, and after 6.6 s now. In all six runs the three log nodes, their servers and the writers shared four cores, and no write of the stream failed.
 So the collapse at 1,111 writes was not shown with the shipped flags. The quick compiler alone, with the JDK's cipher, is its likeliest cause.
 
 **What stands in the way is not TLS.** We expected it to be half of a log node, and with both compilers it was a third of a push and an eighth of a stream, sockets included.
@@ -92,6 +92,25 @@ In a profile of all ten rounds of Tarn's, the key exchange has a sixth, first ch
 | X25519 alone, without ML-KEM | It would save about a tenth, and give up the protection of recorded traffic against quantum computers |
 | Authorities with RSA keys, whose signatures are quick to check | The JDK's check of P-256 has 4% of the ten rounds, nearly all of it in the first. Only new authorities would gain, and making certificates would be slow |
 | A native provider for that check | A second native library in every client, for the same 4% |
+
+## Confirmed on a quiet machine
+
+The commits `048debf39` and `d738091c5` took turns, three times each. The new one has that day's other changes to the log too. Four benchmarks ran at once, on cores of their own and one disk.
+
+| With all threads | Before | After |
+|---|--:|--:|
+| A cold push, CPU-seconds a gigabyte: log node | 40.3, 31.9, 34.9 | 23.8, 22.4, 25.9 |
+| Server | 23.8, 17.6, 17.0 | 10.9, 9.2, 10.5 |
+| A warm push: log node | 16.8, 14.1, 10.7 | 9.8, 7.2, 8.5 |
+| Server | 8.3, 6.2, 5.5 | 4.9, 4.3, 4.4 |
+| A warm stream: log node | 139, 147, 132 | 123, 108, 119 |
+| Server | 18, 25, 21 | 22, 20, 21 |
+| Kafka's connection, ms: cold | 59.9, 43.2, 41.2 | 7.9, 9.5, 6.7 |
+| The tenth round | 8.5, 16.6, 14.5 | 3.9, 5.1, 6.8 |
+| Tarn's connection: cold | 23.1, 16.6, 14.4 | 17.7, 14.1, 13.8 |
+| The same user again | 2.8, 2.3, 2.5 | 3.3, 4.1, 3.6 |
+
+The last row is a loss here too, of 0.1 to 0.6 ms without the compilers. The old build resumed those sessions.
 
 ## Costs
 

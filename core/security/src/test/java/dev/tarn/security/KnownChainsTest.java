@@ -52,7 +52,7 @@ class KnownChainsTest {
 
     @Test
     void aKnownCallerIsRefusedOnceItHasExpired() throws Exception {
-        Keys brief = keys(List.of(), Duration.ofSeconds(5));
+        Keys brief = keys(List.of(), Duration.ofSeconds(10));
         shakeHands(Engines.calling(brief, HOST, 1), node);
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> Keys.hasExpired(brief.own().certificate()));
