@@ -41,6 +41,9 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * See journal/cost-of-a-write.md.
  */
 final class BusyQueues extends ChunkedRecordAccumulator {
+    /** Walking so many costs no more than listing the busy ones. */
+    private static final int FEW_PARTITIONS = 128;
+
     private static final Field OF_PRODUCER = field(KafkaProducer.class, "", "accumulator");
     private static final Field OF_SENDER = field(Sender.class, "", "accumulator");
     private static final Field POOL = field(RecordAccumulator.class, "", "free");
@@ -88,8 +91,12 @@ final class BusyQueues extends ChunkedRecordAccumulator {
     /** When a request can't take all, Kafka serves the partitions in turn, and keeps its place by their whole list. */
     @Override
     public Map<Integer, List<ProducerBatch>> drain(MetadataSnapshot all, Set<Node> nodes, int maxBytes, long nowMs) {
-        if (nodes.isEmpty()) {
-            return Map.of();
+        int led = 0;
+        for (Node node : nodes) {
+            led += all.cluster().partitionsForNode(node.id()).size();
+        }
+        if (led <= FEW_PARTITIONS) {
+            return super.drain(all, nodes, maxBytes, nowMs);
         }
         List<PartitionInfo> busy = new ArrayList<>();
         long bytes = 0;

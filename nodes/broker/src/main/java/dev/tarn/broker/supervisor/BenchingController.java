@@ -1,14 +1,19 @@
 package dev.tarn.broker.supervisor;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -29,6 +34,12 @@ public final class BenchingController {
 
     private volatile CopyLimits limits = CopyLimits.NONE;
 
+    /** Those that Kafka goes on to refuse are forgotten after a while. */
+    private final Map<TopicPartition, List<Integer>> admitted = CacheBuilder.newBuilder()
+            .expireAfterWrite(Duration.ofSeconds(10))
+            .<TopicPartition, List<Integer>>build()
+            .asMap();
+
     private volatile @Nullable Controller controller;
 
     Controller controller() {
@@ -40,19 +51,48 @@ public final class BenchingController {
     }
 
     void limit(CopyLimits limits) {
-        this.limits = limits;
+        synchronized (admitted) {
+            this.limits = limits;
+            admitted.keySet().removeIf(limits::shows);
+        }
     }
 
     private Optional<?> refusal(String call, Object[] arguments) {
         return switch (call) {
-            case "createTopics" -> limits.refusal((CreateTopicsRequestData) arguments[1]);
-            case "createPartitions" ->
-                limits.refusal(((List<?>) arguments[1])
-                        .stream().map(CreatePartitionsTopic.class::cast).toList());
+            case "createTopics" -> {
+                CreateTopicsRequestData request = (CreateTopicsRequestData) arguments[1];
+                yield admit(CopyLimits.copiesOf(request), request.validateOnly(), now -> now.refusal(request));
+            }
+            case "createPartitions" -> {
+                List<CreatePartitionsTopic> growing = ((List<?>) arguments[1])
+                        .stream().map(CreatePartitionsTopic.class::cast).toList();
+                yield admit(CopyLimits.copiesOf(growing), (Boolean) arguments[2], now -> now.refusal(growing));
+            }
             case "alterPartitionReassignments" ->
-                MoveRules.refusal(limits, (AlterPartitionReassignmentsRequestData) arguments[1]);
+                admit(
+                        Map.of(),
+                        true,
+                        now -> MoveRules.refusal(now, (AlterPartitionReassignmentsRequestData) arguments[1]));
+            case "deleteTopics" -> {
+                // No image may ever show a topic that is deleted at once.
+                admitted.clear();
+                yield Optional.empty();
+            }
             default -> Optional.empty();
         };
+    }
+
+    /** A large topic is made in steps, which follow each other sooner than the image does. */
+    private Optional<?> admit(
+            Map<TopicPartition, List<Integer>> wanted, boolean onlyAsks, Function<CopyLimits, Optional<?>> judge) {
+        synchronized (admitted) {
+            Optional<?> refusal = judge.apply(new CopyLimits(
+                    limits.image(), limits.most(), Maps.filterKeys(admitted, other -> !wanted.containsKey(other))));
+            if (refusal.isEmpty() && !onlyAsks) {
+                admitted.putAll(wanted);
+            }
+            return refusal;
+        }
     }
 
     @SuppressWarnings("unchecked") // As Kafka's interface declares them.

@@ -1,15 +1,18 @@
 package dev.tarn.broker.supervisor;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.protocol.config.NodeConfig;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -23,9 +26,40 @@ import org.apache.kafka.image.TopicImage;
  * Refuses partitions for which a log node has no descriptors or mappings left. It would end, and again at each start.
  *
  * @param most what each node has last said of the copies that it can hold
+ * @param admitted the copies of new partitions, which the image may not show yet
  */
-record CopyLimits(MetadataImage image, Map<NodeConfig, LogVitals> most) {
+record CopyLimits(MetadataImage image, Map<NodeConfig, LogVitals> most, Map<TopicPartition, List<Integer>> admitted) {
     static final CopyLimits NONE = new CopyLimits(MetadataImage.EMPTY, Map.of());
+
+    CopyLimits(MetadataImage image, Map<NodeConfig, LogVitals> most) {
+        this(image, most, Map.of());
+    }
+
+    static Map<TopicPartition, List<Integer>> copiesOf(CreateTopicsRequestData request) {
+        Map<TopicPartition, List<Integer>> copies = new HashMap<>();
+        request.topics()
+                .forEach(topic -> topic.assignments()
+                        .forEach(partition -> copies.put(
+                                new TopicPartition(topic.name(), partition.partitionIndex()), partition.brokerIds())));
+        return copies;
+    }
+
+    static Map<TopicPartition, List<Integer>> copiesOf(List<CreatePartitionsTopic> growing) {
+        Map<TopicPartition, List<Integer>> copies = new HashMap<>();
+        for (CreatePartitionsTopic topic : growing) {
+            int added = topic.assignments() == null ? 0 : topic.assignments().size();
+            for (int i = 0; i < added; i++) {
+                copies.put(
+                        new TopicPartition(topic.name(), topic.count() - added + i),
+                        topic.assignments().get(i).brokerIds());
+            }
+        }
+        return copies;
+    }
+
+    boolean shows(TopicPartition partition) {
+        return partition.partition() < partitions(partition.topic());
+    }
 
     Optional<CreateTopicsResponseData> refusal(CreateTopicsRequestData request) {
         return objection(
@@ -73,6 +107,7 @@ record CopyLimits(MetadataImage image, Map<NodeConfig, LogVitals> most) {
         image.topics().topicsById().values().stream()
                 .flatMap(topic -> topic.partitions().values().stream())
                 .forEach(state -> all.addAll(Ints.asList(state.replicas)));
+        Maps.filterKeys(admitted, partition -> !shows(partition)).values().forEach(all::addAll);
         for (var limit : most.entrySet()) {
             int id = KafkaLayout.brokerId(limit.getKey());
             int allowed = limit.getValue().getMostCopies()
