@@ -8,6 +8,6 @@
 
 **Fix.** `BenchingController` counts the partitions that it has admitted until the metadata shows them. That also covers two topics that are made at once.
 
-**Test.** `CopyLimitsTest.stepsThatOutrunTheMetadataCountTogether`, which fails without the fix.
+**Test.** `CopyLimitsTest.stepsThatOutrunTheMetadataCountTogether`, which fails without the fix. On real processes the topic was then refused, in one run of 31 tries.
 
 **Cost.** A creation that Kafka itself refuses still counts for 10 s, or until any topic is deleted. Moves that are admitted within the same 100 ms are still not counted against each other.
