@@ -76,3 +76,31 @@ against 15, 6.9 and 6.8. Four of those trials were void, and its cost to the str
 
 With those sleeps, one run on a quiet machine held 450,000 at 2.3 ms and 520,000 at 3.0 ms. Its variants took turns every 17 ms. A key cost the read thread 1,319 ns with every line of the excerpts loaded
 ahead, **1,283 with only their ends**, and 1,239 with [prefetch instructions](lent-replies.md#machine-code-for-the-copy) besides. On the shared machine those were 1,211, 1,191 and 1,101.
+
+## Why 0.6.0 scored less
+
+`score-100x15KB` held 531,000 keys a second before 0.5.0, and 397,000 with 0.6.0 on another machine. So the releases took turns on four cores of one crowded machine (AMD family 26), at 450,000, 530,000, 620,000 and 720,000.
+The host voided many trials, and failed some of every build. Cells have a figure for each run.
+
+| | 0.5.0 | 0.6.0 | With this section's changes |
+|---|---|---|---|
+| The server's ns a key at 530,000, without compilers | 1,280; 1,309; 1,368 | 1,493; 1,373; 1,523 | 1,403; 1,432; 1,401 |
+| Of that, checking and storing the stream | 104; 113; 122 | 185; 158; 181 | 148; 151; 143 |
+| The highest rate that held, in thousands | None; 718; 725 | 450; 527; 718 | 724; 720; 619 |
+| Collections a second, in one or two runs | 1.8 | 2.2; 2.2 | 1.2 |
+
+**So the release was part of the cause.** A key costs 0.6.0 about 11% more than 0.5.0, and now 7% more. The two figures imply a third, and we take the rest for the machine. These runs are too noisy to rank held rates.
+
+- **The release's part** is [the stream's dictionary](compression.md#a-dictionary-for-the-stream). A leader unpacked each put, packed it again, and unpacked that to check it. It now checks the value that it has. The packing stays, and is the dictionary's price.
+- **Not explained:** in turns on one core, 0.5.0's read thread scored for 2 to 7% less than later ones.
+- **Garbage** was 335 MB a second. Over a third was six small objects for each score. A score now makes none, and adds its products in place and in the same order, so its bits are as before.
+  That left the read thread's CPU as it was: 0.95 to 1.02 times, in turns on one core. Checking a string no longer copies it.
+
+| Didn't pay | |
+|---|---|
+| Other loops for the dot product (`trials/hot/Dots.java`) | All take 70 to 100 ns for 256 floats |
+| Keeping views of the buffer as floats, in place of reading it in place | 1.00 to 1.06 times the CPU |
+| Partitions show their new writes at different times (`trials/hot/partitions-show-apart.patch`) | We guessed that unpacking a batch of new rows made a burst of 3 ms. Without the stream's thread on its core, a read thread's p95 was 0.3 to 0.9 ms either way |
+
+**The floor.** One core reads memory in order at 37 to 54 ns a KB. But these kilobytes lie 15 KB apart, so latency sets the limit, and not bandwidth. In C, fetching, checksumming and multiplying one takes 261 to 279 ns with these keys,
+and 138 to 145 with prefetch instructions (`trials/hot/floor.c`). The kernel adds 175, so the floor is 320 to 450 ns, without a look-up. The read thread takes 800 to 1,100.
