@@ -16,7 +16,7 @@ import org.junit.jupiter.api.condition.OS;
 
 /**
  * The full forms of {@link OverloadIT}'s scenarios. Their servers run at full speed and rank their threads, so this is also
- * the test of Fresh while reads outrank the stream. Only the demands on speed are expected to fail.
+ * the test of Fresh while reads outrank the stream. Only the demands on p99 are expected to fail.
  */
 @EnabledOnOs(OS.LINUX)
 @Tag("long")
@@ -83,6 +83,6 @@ class FullOverloadIT {
     }
 
     private static boolean isOnSpeed(String demand) {
-        return demand.contains("read p99") || demand.startsWith("Goodput");
+        return demand.contains("read p99");
     }
 }

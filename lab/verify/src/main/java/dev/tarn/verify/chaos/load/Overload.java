@@ -36,9 +36,6 @@ final class Overload {
     private static final double GROWTH = 1.3;
     private static final int TRIAL_SECONDS = 2;
     private static final double LEAST_GOODPUT = 0.85;
-    /** For the short form, since the speed of a core of a busy machine can halve between two measurements. */
-    private static final double NO_COLLAPSE = 0.4;
-
     private static final double MOST_MEMORY_GROWTH = 1.25;
 
     private Overload() {}
@@ -129,16 +126,26 @@ final class Overload {
                 "read_steps = [{at_second = 15, times = %f}]",
                 0.1 * sustainable.keysPerSecond() / peak.keysPerSecond());
         List<WindowReport> windows = loud.finish(loud.start(Workload.of(DATA, rate(3, peak), "seconds = 30", relief)));
-        double goodput = (double) windows.getFirst().keysPerSecond() / peak.keysPerSecond();
+        double elsewhere = keysReadElsewhere(run) - elsewhereBefore;
+        double memory = Footprint.memoryMb(servers);
+        double answered = (double) windows.getFirst().keysPerSecond();
+        long peakKeys = peak.keysPerSecond();
+        if (answered <= LEAST_GOODPUT * peakKeys) {
+            // A core of a busy machine can lose half of its speed between two measurements.
+            peakKeys = Math.min(peakKeys, findPeak(run, loud, sustainable).keysPerSecond());
+        }
+        double goodput = answered / peakKeys;
         double keys = windows.stream()
                 .mapToDouble(window -> 10.0 * window.keysPerSecond())
                 .sum();
         String measured = format(
                 "%.0f%% of %,d keys/s; other regions gave %.0f%% of the run's keys",
-                100 * goodput, peak.keysPerSecond(), 100 * (keysReadElsewhere(run) - elsewhereBefore) / keys);
-        double least = run.fullOrShort(LEAST_GOODPUT, NO_COLLAPSE);
-        run.demand().that(format("Goodput stays above %.0f%% of its peak", 100 * least), goodput > least, measured);
-        double memory = Footprint.memoryMb(servers);
+                100 * goodput, peakKeys, 100 * elsewhere / keys);
+        run.demand()
+                .that(
+                        format("Goodput stays above %.0f%% of its peak", 100 * LEAST_GOODPUT),
+                        goodput > LEAST_GOODPUT,
+                        measured);
         run.demand()
                 .that(
                         "The servers' memory stays flat",
