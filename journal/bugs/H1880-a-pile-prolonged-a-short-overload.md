@@ -51,3 +51,5 @@ With that last option, it remained to choose when quick refusals end. Under a la
 | **As before: with an ebb in demand, or 1.5 s without a refusal.** Chosen, since a lost region's readers matter more | 5.8 s | 199, as before |
 
 **Test.** `ManyClientsTest.aPileGivesWayToTheReadsThatComeAfterItsOverload` failed 544, 436, 452 and 236 reads before.
+
+[The limit of 2 s has since been restored](../capacity.md#quick-refusals-and-the-pile), and both rules above replaced.

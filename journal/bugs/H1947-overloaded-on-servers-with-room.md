@@ -10,3 +10,6 @@ cutoff, so the client may keep other reads back. Nobody has shown that this caus
 **Test.** `RefusedReadsTest.aReadWhoseTimeEndsAsItWaitsForItsSessionIsNoSignOfAnOverload` failed before. It shows only the server's part. **The first case was not rerun on real processes.**
 
 **Cost.** A server with room answers a read whose caller has just left.
+
+**The client's half.** A client no longer guesses a cutoff from the refusal of a call that asked to wait, or from a bare `OVERLOADED` that came after the read's deadline. That also covers servers of 0.6.0, and a server whose room
+for waiting reads is full. `OverloadTest.refusalsOfReadsThatWaitForTheirSessionKeepNoOtherBack` had 68 other reads refused before. Guessing nothing from a late `ShedException` too cost goodput: 77% in place of 94% on 30 simulated servers.
