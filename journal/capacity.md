@@ -19,7 +19,15 @@ The rate is the survivors' cores divided by their CPU time for a get, so sheddin
 
 `alone.sh` runs three one-core servers of the old commit, whose gets are paced to 400 µs so that a small generator can fill them. Each episode has 100 new clients, and old and new alternate. The machine was shared.
 
-RESULTS
+| Cure | Case | Old | With the cure alone |
+|---|---|---|---|
+| Rests | One server is paused, and the others at 82% are 1.5 times as slow for 2 s. Failed reads | 3,646; 2,437; 2,115 | 2,254; 1,804; 2,137 |
+| A silent server | One is paused, and 30 ms of reads come at once. Failed reads | 38; 23; 31 | 5; 6; 18 |
+| Quick refusals and the pile | Three times the capacity for 1 s, with the default timeout. Seconds from the end to the last read that failed | 5.1; 5.4; 5.1 | 0.9; 0.8; 0.8 |
+| | The p99 from 2 s after the end, ms | 1,553; 1,446; 1,443 | 482; 50; 55 |
+| | Failed reads in all | 10,273; 9,258; 8,112 | 11,208; 9,100; 8,301 |
+
+The rests' gain is within the runs' spread, and one pair showed none. Answers were checked for their presence and length only.
 
 ## Rests
 
