@@ -88,3 +88,8 @@ Where a plain queue fails no read, Tarn should fail none. **That holds only with
 
 The client's `overload`, `route` and `read`, without `Prober` and `LargeReads`, with `Line` and the rests, went from 5,782 lines to 5,911, and from 131 named numbers to 132. The aim was fewer.
 The study had found that pauses and guesses make no difference, but goodput on 30 servers fell with fewer guesses. Deleting the pauses was not tried.
+
+## The overload tests
+
+Both forms of `overload` demand 85% of the peak again. If that is missed, the peak is measured once more and the lower counts, since a shared core's speed can halve.
+One run of each, on six cores, had 109% in the short form and 108% in the full one. Their window for failed reads still begins 5 s after the end, because their generator can run late. `ShortOverloadsTest` has the 2 s.
