@@ -14,6 +14,7 @@ import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
+import dev.tarn.server.work.Starvation;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,12 +92,14 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     }
 
     private Executor pool(String job, ThreadRank rank) {
-        Executor pool = threads(job, rank, perPool);
-        return new FairExecutor(
-                pool,
-                perPool,
-                rank == ThreadRank.SPARE ? threads("share-" + job, ThreadRank.LIVE, 1) : pool,
-                System::nanoTime);
+        FairExecutor.Share share = rank == ThreadRank.SPARE
+                ? new FairExecutor.Share(
+                        threads("share-" + job, ThreadRank.LIVE, 1),
+                        new Starvation(
+                                ThreadRank.areLowered() ? threads("probe-" + job, rank, 1) : null, System::nanoTime),
+                        System::nanoTime)
+                : null;
+        return new FairExecutor(threads(job, rank, perPool), perPool, share);
     }
 
     private Executor threads(String job, ThreadRank rank, int count) {

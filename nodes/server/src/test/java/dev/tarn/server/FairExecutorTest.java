@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.server.work.FairExecutor;
+import dev.tarn.server.work.Starvation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class FairExecutorTest {
@@ -16,23 +19,67 @@ class FairExecutorTest {
     private static final Executor NEW_THREAD =
             job -> Thread.ofPlatform().daemon().start(job);
 
-    @Test
-    void aStandInRunsTheJobsOfThreadsThatNeverGetACore() {
-        FairExecutor pool = new FairExecutor(_ -> {}, 2, NEW_THREAD, System::nanoTime);
-        CompletableFuture<String> job = CompletableFuture.supplyAsync(() -> "done", pool);
+    private final List<Runnable> probes = new ArrayList<>();
+    private final List<Runnable> ownThreads = new ArrayList<>();
+    private final List<Runnable> standIn = new ArrayList<>();
+    private long nowNanos;
 
-        for (int look = 0; look < 3; look++) {
-            assertThat(job).isNotDone();
-            FairExecutor.keepShare(pool, false);
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    private final FairExecutor watched = new FairExecutor(
+            ownThreads::add,
+            2,
+            new FairExecutor.Share(standIn::add, new Starvation(probes::add, () -> nowNanos), () -> nowNanos));
+
+    private static FairExecutor unranked(Executor threads, Executor standIn) {
+        return new FairExecutor(
+                threads, 2, new FairExecutor.Share(standIn, new Starvation(null, System::nanoTime), System::nanoTime));
+    }
+
+    private void look(int times, boolean probesGetACore) {
+        for (int look = 0; look < times; look++) {
+            nowNanos += 500_000_000;
+            FairExecutor.keepShare(watched, false);
+            while (probesGetACore && !probes.isEmpty()) {
+                probes.removeFirst().run();
+            }
         }
+    }
 
-        assertThat(job).succeedsWithin(PATIENCE);
+    @Test
+    void aStandInRunsTheJobsOfThreadsThatGetNoCoreUntilTheyDo() {
+        CompletableFuture<String> job = CompletableFuture.supplyAsync(() -> "done", watched);
+
+        look(2, false);
+        ownThreads.removeFirst().run();
+        assertThat(job).as("a job that would crawl on a starved thread").isNotDone();
+        standIn.removeFirst().run();
+        assertThat(job).isCompleted();
+
+        look(3, true);
+        watched.execute(() -> {});
+        assertThat(standIn).isEmpty();
+        assertThat(ownThreads).hasSize(1);
+    }
+
+    @Test
+    void threadsThatWaitForTheDiskGetNoStandIn() {
+        watched.execute(() -> {});
+
+        look(5, true);
+
+        assertThat(standIn).isEmpty();
+    }
+
+    @Test
+    void anIdlePoolIsNotProbed() {
+        look(5, false);
+
+        assertThat(probes).isEmpty();
     }
 
     @Test
     void aPoolThatHasOnlyItsShareRestsForSeveralTimesWhatItsJobTook() {
-        FairExecutor pool = new FairExecutor(NEW_THREAD, 2, NEW_THREAD, System::nanoTime);
+        ExecutorService oneThread = Executors.newSingleThreadExecutor();
+        FairExecutor pool = unranked(NEW_THREAD, oneThread);
         FairExecutor.keepShare(pool, true);
 
         CompletableFuture<Long> ended = CompletableFuture.supplyAsync(
@@ -44,13 +91,14 @@ class FairExecutorTest {
         CompletableFuture<Long> next = ended.thenApplyAsync(nanos -> System.nanoTime() - nanos, pool);
 
         assertThat(next).succeedsWithin(PATIENCE);
+        oneThread.shutdown();
         assertThat(Duration.ofNanos(next.join())).isGreaterThan(Duration.ofMillis(150));
     }
 
     @Test
     void itsOwnThreadsTakeTheWaitingJobsOnceTheyMay() {
         List<Integer> ran = new ArrayList<>();
-        FairExecutor pool = new FairExecutor(Runnable::run, 2, _ -> {}, System::nanoTime);
+        FairExecutor pool = unranked(Runnable::run, _ -> {});
         FairExecutor.keepShare(pool, true);
         pool.execute(() -> ran.add(1));
         pool.execute(() -> ran.add(2));

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class HungJobsTest {
     private final FairExecutor pool =
-            new FairExecutor(job -> Thread.ofPlatform().daemon().start(job), 1, Runnable::run, System::nanoTime);
+            new FairExecutor(job -> Thread.ofPlatform().daemon().start(job), 1, null);
 
     private boolean hangsWithin(int looks) {
         return IntStream.range(0, looks).anyMatch(_ -> FairExecutor.hangs(pool));

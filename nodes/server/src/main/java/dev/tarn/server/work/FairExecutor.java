@@ -1,13 +1,9 @@
 package dev.tarn.server.work;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pool whose threads serve datasets in turn, so that one with many partitions or jobs holds up no other. While its threads get no CPU,
@@ -17,39 +13,21 @@ public final class FairExecutor implements Executor {
     /** No dataset has this id. The server's own jobs take their turns under it. */
     private static final long SERVER = 0;
 
-    private static final long TURN_NANOS = 12_000_000;
-
-    /** Threads that get less of a core than this, together, are starved. */
-    private static final double STARVED_SHARE = 0.03;
-
-    /** A stand-in delays reads more than a spare thread does, so a burst of those must not call it. */
-    private static final int STARVED_LOOKS = 3;
-
-    /** One job often leads to the next, so the stand-in stays for so many turns after its last. */
-    private static final int IDLE_TURNS = 20;
-
     private final Executor pool;
     private final int size;
-    private final Executor standIn;
-    private final LongSupplier clockNanos;
+    private final @Nullable Share share;
     private final FairQueue<Runnable> waiting = new FairQueue<>();
     private final HungJobs hung = new HungJobs();
-    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean standsIn = new AtomicBoolean();
     private volatile boolean onlyShare;
 
-    /** Only the looks touch these. */
-    private int starvedLooks;
-
-    private long lookedNanos;
-    private long cpuAtLookNanos;
-
     /** @param standIn one thread of the live rank */
-    public FairExecutor(Executor pool, int size, Executor standIn, LongSupplier clockNanos) {
-        this.clockNanos = clockNanos;
+    public record Share(Executor standIn, Starvation starvation, LongSupplier clockNanos) {}
+
+    /** @param share null for the live pool, which gives way to no other */
+    public FairExecutor(Executor pool, int size, @Nullable Share share) {
         this.pool = pool;
         this.size = size;
-        this.standIn = standIn;
+        this.share = share;
     }
 
     /** A dataset's way into an executor. One that isn't fair, such as a simulation's, keeps its own order. */
@@ -64,17 +42,16 @@ public final class FairExecutor implements Executor {
     /**
      * Sees that a pool's waiting jobs get their share. Call it from one thread, about twice a second.
      *
-     * @param onlyShare whether the pool's own threads should take no more jobs
+     * @param onlyShare whether they should get no more than that, even if the pool's own threads could run
      */
     public static void keepShare(Executor executor, boolean onlyShare) {
-        if (executor instanceof FairExecutor fair) {
-            boolean resumes = fair.onlyShare && !onlyShare;
-            fair.onlyShare = onlyShare;
-            for (int left = resumes ? fair.waiting.size() : 0; left > 0; left--) {
-                fair.pool.execute(fair::runNext);
-            }
-            if (fair.hasStarved() || onlyShare) {
-                fair.callStandIn();
+        if (executor instanceof FairExecutor fair && fair.share != null) {
+            boolean next = fair.share.starvation().look() || onlyShare;
+            if (next != fair.onlyShare) {
+                fair.onlyShare = next;
+                for (int left = fair.waiting.size(); left > 0; left--) {
+                    fair.callThread();
+                }
             }
         }
     }
@@ -95,75 +72,48 @@ public final class FairExecutor implements Executor {
     }
 
     private void execute(long datasetId, Runnable job) {
+        if (share != null) {
+            share.starvation().added();
+        }
         waiting.add(datasetId, job);
-        pool.execute(this::runNext);
+        callThread();
     }
 
-    private void runNext() {
-        if (onlyShare) {
-            callStandIn();
+    /** A thread that finds that the other kind is now due does nothing, since the change has called one for each waiting job. */
+    private void callThread() {
+        if (share == null) {
+            pool.execute(() -> hung.run(waiting.remove()));
+        } else if (onlyShare) {
+            share.standIn().execute(() -> standIn(share));
         } else {
-            threads.add(Thread.currentThread());
-            var _ = runOne();
-        }
-    }
-
-    private boolean runOne() {
-        Runnable job = waiting.poll();
-        if (job != null) {
-            hung.run(job);
-        }
-        return job != null;
-    }
-
-    private boolean hasStarved() {
-        if (waiting.isEmpty()) {
-            starvedLooks = 0;
-            return false;
-        }
-        long nowNanos = clockNanos.getAsLong();
-        long cpuNanos = cpuNanos();
-        starvedLooks = cpuNanos - cpuAtLookNanos < STARVED_SHARE * (nowNanos - lookedNanos) ? starvedLooks + 1 : 1;
-        lookedNanos = nowNanos;
-        cpuAtLookNanos = cpuNanos;
-        return starvedLooks >= STARVED_LOOKS;
-    }
-
-    private void callStandIn() {
-        if (!waiting.isEmpty() && standsIn.compareAndSet(false, true)) {
-            standIn.execute(() -> {
-                try {
-                    takeTurns();
-                } finally {
-                    standsIn.set(false);
-                }
-                if (onlyShare) {
-                    callStandIn();
+            pool.execute(() -> {
+                share.starvation().notePoolThread();
+                if (!onlyShare) {
+                    runNext(share);
                 }
             });
         }
     }
 
-    private void takeTurns() {
-        long workedNanos = 0;
-        for (int idleTurns = 0; idleTurns < IDLE_TURNS; idleTurns++) {
-            long restNanos = WorkOrder.restNanos(Math.max(workedNanos, TURN_NANOS));
-            long cpuBeforeNanos = cpuNanos();
-            LockSupport.parkNanos(restNanos);
-            boolean due = onlyShare || cpuNanos() - cpuBeforeNanos < STARVED_SHARE * restNanos;
-            long startNanos = clockNanos.getAsLong();
-            workedNanos = 0;
-            while (due && workedNanos < TURN_NANOS && runOne()) {
-                workedNanos = clockNanos.getAsLong() - startNanos;
-                idleTurns = 0;
+    private void standIn(Share granted) {
+        if (onlyShare) {
+            long startNanos = granted.clockNanos().getAsLong();
+            if (runNext(granted)) {
+                LockSupport.parkNanos(WorkOrder.restNanos(granted.clockNanos().getAsLong() - startNanos));
             }
         }
     }
 
-    private long cpuNanos() {
-        ThreadMXBean jvm = ManagementFactory.getThreadMXBean();
-        return threads.stream()
-                .mapToLong(thread -> jvm.getThreadCpuTime(thread.threadId()))
-                .sum();
+    private boolean runNext(Share granted) {
+        Runnable job = waiting.poll();
+        if (job == null) {
+            return false;
+        }
+        try {
+            hung.run(job);
+            return true;
+        } finally {
+            granted.starvation().finished();
+        }
     }
 }
