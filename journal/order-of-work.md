@@ -26,7 +26,19 @@
 `trials/full-cores/run.py` has three regions. East's four servers have the shipped flags and ranked threads, and **share one core,** since I had three. It streams additions and appends to uneven keys, pushes 40 MB, and then drains and wipes the west
 and drains one server of the east. `HOG=1` adds a process that spins on that core, which leaves each server an eighth of it. Each row is one run on a shared machine. No read failed or had another key's row, and no write was lost to a refusal.
 
-RUNS
+| Build | Writes a second | Push served, s | West whole, s | Drained server empty, s | Highest lag in the push and the drains, s | Reads' p99 in those, ms |
+|---|---|--:|--:|--:|---|---|
+| Before | 6,000 on cold servers, an overload by itself | Over 90 | Over 90 | Over 90 | 14.8, 24.7 | 1,068, 700 |
+| First stand-in | 3,000 on cold servers, an overload too | Over 80 | 21 | Over 80 | 7.4, 14.9 | 74, 893 |
+| First stand-in | 1,500, with a third of the core to spare | 22 | 11 | 34 | 1.5, 1.6 | 24, 10 |
+| First stand-in | 1,500, and the hog | Over 90 | 37 | Over 90 | 7.7, 13.7 | 435, 2,307 |
+| First stand-in | 500, and the hog | 68 | 23 | Over 120 | 8.3, 8.7 | 41, 580 |
+| With the probe | 500, and the hog | 63 | 7 | Over 70 | 5.2, 5.4 | 29, 215 |
+
+Builds shared the cores for parts of the last row but one, and I deleted its files in its last seconds. A drained server keeps its replicas for 30 s.
+
+**No row has the old build at the same load,** since a hog that an earlier run had left behind spoiled those runs. So no gain over it is measured. **And the target is missed:** beside the hog the server's drain did not end while I watched,
+and at 1,500 writes Fresh broke. The stand-ins of all four servers then got about 2% of the core, which is the share as designed. Whether that drain was slow or stuck is not known.
 
 ## A starved compiler
 

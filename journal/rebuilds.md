@@ -113,6 +113,8 @@ Compilers shared the cores for a part of the first run with all changes, and of 
 | Lower the budgets' floors | Not tried. The jobs that took the CPU move few bytes |
 | **Rest the spare threads for seven times what their last job waited,** while a replica is held up | Chosen. Their share of a lagging server's CPU fell from a quarter to a tenth. With idle cores a job waits for nothing, so nothing rests |
 
+[The order of work](order-of-work.md) has since replaced these rests.
+
 They don't rest while the server heads a partition that it doesn't serve, since that would prolong an outage. My first version lacked that, which I found by reading.
 
 The live threads then get about half of such a server's CPU, and are still full. Nearly all of it goes to folding the merges of a few hot keys, so a stream that outgrows a server still breaks Fresh.

@@ -58,3 +58,8 @@ My best guess is that it was still getting them back: a strained server is given
 By reading, the budgets' quicker growth can't cause it, since it applies only while nothing suffers. The patience with slow leaders could keep a new replica from catching up, but in the servers' simulated rig one served within 1.6 s for every delay tried, with and without that patience.
 No run of the earlier build shows whether this is new. Next, run `lab/check/run regions --faults budget --keep` on full cores, and watch that server's `tarn_server_replicas`. If it keeps rising, the first guess is right.
 A base that is found damaged is still closed at once, and can stop its stream in the same way until a spare thread runs.
+
+## The third look
+
+[The order of work](../order-of-work.md) replaced the spare threads' rests, and keeps a rebuild off the live threads. A damaged base's deltas are now detached at once too. `HeavyBugsIT`'s case was not run, for lack of cores.
+Ranked servers with an eighth of a core still lagged by 13.7 s in a drain, so it stays open.

@@ -135,6 +135,7 @@ try:
         print(*(round(lag / 1000) for lag in lags))
     print(*results, sep="\n")
 finally:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     for process in running.values():
         process.kill()
         process.wait()
