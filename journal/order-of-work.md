@@ -50,3 +50,8 @@ Live threads could rest for the compiler as read threads do, or the rehearsal co
 
 The review would have a leader say that it waits for the log, and delete `LogStall`. I did not, since a leader can't tell a late log from its own cut. `LateLogTest` demands that followers stay for 7.5 s in the first case,
 and `OverloadedLogTest` that they are fresh again after 6 s in the second. The leader would say the same in both. Only the follower's own view of the log tells them apart, and that is `LogStall`. Servers of 0.6.0 would also need it.
+
+## Reads beside a push
+
+`bench ladder --shape one-server --one-region --keys 100000 300k:push` ran once with each build, on three cores of a shared machine. Its windows had a p99 of 0.58/0.91/0.92 ms before, and 1.63/4.83/1.33 with the probe.
+No stand-in for a pool ran. The server's core was under half full, so this says nothing of its peak, and one run each can't show a small change.
