@@ -20,7 +20,9 @@ public class Tiers {
 
     static CompletableFuture<?> read(int n) {
         ReadOptions options = large ? ReadOptions.DEFAULT : ReadOptions.in(Session.fromToken(token));
-        return CLIENTS.get(n % CLIENTS.size()).raw("loud").getAllAsync(keys, options.withTimeout(Duration.ofMillis(large ? 1000 : 300)));
+        // A client would reuse the answers of keys that are in most of its reads.
+        int from = large ? ThreadLocalRandom.current().nextInt(10) * 600 : 0;
+        return CLIENTS.get(n % CLIENTS.size()).raw("loud").getAllAsync(large ? keys.subList(from, from + 600) : keys, options.withTimeout(Duration.ofMillis(large ? 1000 : 300)));
     }
 
     /** The outcomes of the reads of all but the first 2 s. */
@@ -40,11 +42,11 @@ public class Tiers {
         large = args[1].equals("large");
         for (int i = 0; i < 41; i++) CLIENTS.add(TarnClient.connect(ClusterFile.read(Path.of(args[0])), "east", 1));
         TarnClient own = CLIENTS.removeLast();
-        keys = IntStream.range(0, large ? 600 : 100).mapToObj(k -> ("k" + k).getBytes()).toList();
+        keys = IntStream.range(0, large ? 6000 : 100).mapToObj(k -> ("k" + k).getBytes()).toList();
         byte[] value = new byte[large ? 15_000 : 100];
         new Random(1).nextBytes(value);
         Session session = new Session();
-        await(own.raw("loud").writeAsync(keys.stream().map(key -> Write.put(key, value)).toList(), session));
+        for (var some : com.google.common.collect.Lists.partition(keys, 100)) await(own.raw("loud").writeAsync(some.stream().map(key -> Write.put(key, value)).toList(), session));
         token = session.token();
         if (!large) {
             Executors.newSingleThreadScheduledExecutor().scheduleAtFixedRate(
@@ -55,7 +57,7 @@ public class Tiers {
         System.out.println("ready");
         new Scanner(System.in).next();
         StringBuilder said = new StringBuilder();
-        for (double rate = large ? 10 : 500, step = 0; step < 5; rate *= 2, step++) {
+        for (double rate = large ? 15 : 1000, step = 0; step < 4; rate *= 2, step++) {
             var quiet = CompletableFuture.supplyAsync(() -> offer(20, 8, _ -> own.raw("items").getAllAsync(List.of("p1".getBytes()), ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(300)))));
             var loud = offer(rate, 8, Tiers::read);
             said.append(String.format("%.0f offered: %.0f a second %s quiet %s | ", rate, loud.getOrDefault("answered", 0) / 6.0, loud, quiet.join()));

@@ -1,4 +1,4 @@
-"""Many clients start at once beside a resident reader, with TLS. CLIENTS, LANES, RATE and SECONDS change the crowd, and PLAIN=1 is the control."""
+"""Many clients start at once beside a resident reader, with TLS. CLIENTS, LANES, RATE and DURATION change the crowd, and PLAIN=1 is the control."""
 import sys
 sys.dont_write_bytecode = True
 from kit import *
@@ -11,5 +11,5 @@ with region(secure=not os.environ.get("PLAIN")):
     slow_down()
     print("resident before:", read(3, resident)[0].split(";")[0])
     before = servers_cpu()
-    beside, own = read(SECONDS, resident, crowd)
+    beside, own = read(DURATION, resident, crowd)
     print(f"resident: {beside.split(';')[0]}; servers' CPU {servers_cpu() - before:.1f} s\ncrowd: {own}")

@@ -8,7 +8,7 @@ HERE = pathlib.Path(__file__).resolve().parent
 TARN = pathlib.Path(os.environ.get("TARN", "tarn")).resolve()
 LIB = next(p for p in (TARN.parent / "lib", TARN.parent / "build/lib") if p.exists())
 JAVA = pathlib.Path(os.environ.get("JAVA_HOME", "/usr/lib/jvm/temurin-25-jdk-amd64")) / "bin/java"
-PORT, SECONDS, CORES = int(os.environ.get("BAR_PORT", 19500)), os.environ.get("SECONDS", "40"), sorted(os.sched_getaffinity(0))
+PORT, DURATION, CORES = int(os.environ.get("BAR_PORT", 19500)), os.environ.get("DURATION", "40"), sorted(os.sched_getaffinity(0))
 NODES = ["log-1", "controller-1", "server-1", "server-2", "server-3"]
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 os.sched_setaffinity(0, CORES[1:2])
