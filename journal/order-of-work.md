@@ -55,3 +55,4 @@ and `OverloadedLogTest` that they are fresh again after 6 s in the second. The l
 
 `bench ladder --shape one-server --one-region --keys 100000 300k:push` ran once with each build, on three cores of a shared machine. Its windows had a p99 of 0.58/0.91/0.92 ms before, and 1.63/4.83/1.33 with the probe.
 No stand-in for a pool ran. The server's core was under half full, so this says nothing of its peak, and one run each can't show a small change.
+The host took 3.6% of the cores in that second figure's run, and 0.3% in the first. One more run of the new build had 0.88/1.44/1.19 ms, with 0.9% taken.
