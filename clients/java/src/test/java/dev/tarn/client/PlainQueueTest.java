@@ -55,7 +55,7 @@ class PlainQueueTest {
             int timeoutMs = List.of(100, 100, 250, 1000, 10_000).get(random.nextInt(5));
             boolean disks = random.nextInt(3) == 0;
             List<Trouble> troubles = Stream.generate(() -> {
-                        Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+                        Kind kind = List.of(Kind.values()).get(random.nextInt(Kind.values().length));
                         boolean stall = kind == Kind.STALL || kind == Kind.DISK_STALL;
                         return new Trouble(
                                 CALM_MS + random.nextInt(TROUBLED_MS / 2),
@@ -71,7 +71,7 @@ class PlainQueueTest {
                     List.of(1, 10, 100).get(random.nextInt(3)),
                     timeoutMs,
                     random.nextDouble(0.6, 0.92),
-                    Loss.values()[random.nextInt(3)],
+                    List.of(Loss.values()).get(random.nextInt(3)),
                     disks,
                     troubles);
         }
@@ -189,8 +189,8 @@ class PlainQueueTest {
     private static List<String> counterexamples(double shareOfTimeout, long atMostMs) {
         List<Schedule> passed = IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .mapToObj(Schedule::draw)
-                .filter(schedule ->
-                        slowestMsOfPlainQueues(schedule) <= Math.min(shareOfTimeout * schedule.timeoutMs, atMostMs))
+                .filter(schedule -> slowestMsOfPlainQueues(schedule)
+                        <= Math.min(shareOfTimeout * schedule.timeoutMs, (double) atMostMs))
                 .toList();
         assertThat(passed.size()).as("the schedules that plain queues pass").isGreaterThanOrEqualTo(SEEDS / 4);
         return passed.stream()

@@ -31,6 +31,8 @@ public final class ShareNotes {
     private static final short BY_NAME = 12;
 
     /**
+     * A pusher's request for a turn.
+     *
      * @param bytes of the block that waits
      * @param waitedMs since the pusher first asked for this turn
      */

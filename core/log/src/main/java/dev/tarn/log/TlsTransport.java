@@ -184,6 +184,7 @@ final class TlsTransport extends PlaintextTransportLayer {
     }
 
     /** Opens one record, and returns false if it has yet to arrive whole. */
+    @SuppressWarnings("ReferenceEquality")
     private boolean open(ByteBuffer records, ByteBuffer target) throws IOException {
         ByteBuffer plain = target.isDirect() && target.remaining() >= RECORD_ROOM ? target : scratch.opened.clear();
         SSLEngineResult result = engine.unwrap(records, plain);

@@ -12,6 +12,7 @@ import dev.tarn.security.Keyring;
 import dev.tarn.security.Keys;
 import dev.tarn.security.Rights;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -53,6 +54,7 @@ import org.apache.kafka.common.network.TransferableChannel;
 import org.apache.kafka.common.record.internal.MultiRecordsSend;
 import org.apache.kafka.common.security.ssl.SslFactory;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,7 +187,7 @@ class KafkaTlsTest {
         assertThat(node.take("0")).isEqualTo(bytes("fetch", 50));
 
         ByteBuffer all = bytes("records", 1 << 20);
-        FileChannel file = open.register(FileChannel.open(Files.write(dir.resolve("segment"), all.array())));
+        FileChannel file = open.register(FileChannel.open(Files.write(dir.resolve("segment"), Utils.toArray(all))));
         Queue<Send> pieces = new ArrayDeque<>(
                 List.of(new ByteBufferSend(ByteBuffer.allocate(4).putInt(0, all.limit()))));
         Random random = new Random(1);
@@ -407,7 +409,8 @@ class KafkaTlsTest {
     }
 
     private void dial(String id, End caller, End node) throws IOException {
-        try (ServerSocketChannel listener = ServerSocketChannel.open().bind(new InetSocketAddress(HOST, 0))) {
+        try (ServerSocketChannel listener =
+                ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
             caller.selector.connect(id, (InetSocketAddress) listener.getLocalAddress(), SMALL_SOCKET_BYTES, -1);
             SocketChannel socket = listener.accept();
             socket.setOption(StandardSocketOptions.TCP_NODELAY, true)

@@ -97,12 +97,12 @@ class SharesTest {
             for (int i = 1; i <= 3; i++) {
                 var unused = appender.append("topic", 0, 0, value(i));
             }
-            var passes = appender.append("topic", 0, 1, value(4));
+            var unusedPassing = appender.append("topic", 0, 1, value(4));
             await().atMost(PATIENCE).until(() -> sent().contains(4));
             assertThat(sent()).containsExactly(0, 1, 4);
 
             partitions = ledBy(2, 2);
-            var last = appender.append("topic", 0, 0, value(5));
+            var unusedLast = appender.append("topic", 0, 0, value(5));
             await().atMost(PATIENCE).until(() -> sent().contains(5));
             assertThat(sent()).containsExactly(0, 1, 4, 2, 3, 5);
         }

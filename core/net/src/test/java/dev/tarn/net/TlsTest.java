@@ -190,7 +190,7 @@ class TlsTest {
                         new GetRequest(1, 1, new byte[][] {{1}}, new long[1], 0, null),
                         60_000);
                 assertThat(serving.get(1, TimeUnit.MINUTES).getName()).startsWith("tarn-listener");
-                newcomer.connect(new InetSocketAddress(HOST, server.port()));
+                newcomer.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
                 newcomer.setSoTimeout(30_000);
                 assertThatCode(newcomer::startHandshake).doesNotThrowAnyException();
             } finally {
@@ -202,7 +202,7 @@ class TlsTest {
     /** Calls that time out for over 3 s would end an open connection. */
     @Test
     void aLateHandshakeIsNotRepeated() throws Exception {
-        try (ServerSocket busy = new ServerSocket(0, 50, InetAddress.getByName(HOST));
+        try (ServerSocket busy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 NettyTransport caller = new NettyTransport(cluster.asUser("admin"), 1)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4)) {

@@ -83,6 +83,7 @@ final class Scorer implements ViewFunction {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public byte[] applyToExcerpt(byte[] bytes, int start, int length) {
         if (excerpts.buffer().array() != bytes) {
             excerpts = new Cursor(bytes);

@@ -119,7 +119,7 @@ public final class StreamRecords {
         validate(record, codec, origin, null);
     }
 
-    /** @param unpackedPut what the record's put unpacks to, if the caller knows that */
+    /** The same, for a caller that may already know what the record's put unpacks to. */
     public static void validate(StreamRecord record, DatasetCodec codec, Origin origin, byte @Nullable [] unpackedPut) {
         Limits.checkKeyLength(record.getKey().size());
         Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);

@@ -74,8 +74,8 @@ final class KnownChains extends X509ExtendedTrustManager {
         long fromMs = Long.MIN_VALUE;
         long untilMs = Long.MAX_VALUE;
         for (X509Certificate link : chain) {
-            fromMs = Math.max(fromMs, link.getNotBefore().getTime());
-            untilMs = Math.min(untilMs, link.getNotAfter().getTime());
+            fromMs = Math.max(fromMs, link.getNotBefore().toInstant().toEpochMilli());
+            untilMs = Math.min(untilMs, link.getNotAfter().toInstant().toEpochMilli());
         }
         // The JDK may have passed over a certificate that it didn't need.
         if (fromMs <= untilMs) {

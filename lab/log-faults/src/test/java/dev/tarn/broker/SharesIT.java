@@ -78,7 +78,7 @@ class SharesIT {
                 long unsaved = Files.size(segment);
                 Files.delete(stalled);
 
-                assertThat(unsaved).isLessThan(PUSHERS * block.length);
+                assertThat(unsaved).isLessThan((long) PUSHERS * block.length);
                 assertThat(saves.stream().map(CompletableFuture::join))
                         .containsExactlyInAnyOrderElementsOf(LongStream.range(PUSHERS, PUSHERS * (BLOCKS + 1))
                                 .boxed()

@@ -24,7 +24,7 @@ public final class SpanParts {
                 tagged.stream().map(part -> parse(part).getPut().toByteArray()).toList()));
     }
 
-    /** @param unpackedPut the value of the record's put, if restoring the record took that */
+    /** A record as its writer made it, with the value of its put if restoring the record took that. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Written(byte[] record, byte @Nullable [] unpackedPut) {}
 

@@ -5,7 +5,6 @@ import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class Arrivals<G extends Line.Get> extends AbstractQueue<G> {
     }
 
     private final Queue<Run<G>> runs = new ArrayDeque<>();
-    private final Map<Object, Run<G>> latestOfConnection = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Run<G>> latestOfConnection = new IdentityHashMap<>();
     private int size;
 
     @Override

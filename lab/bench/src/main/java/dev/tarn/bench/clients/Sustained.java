@@ -9,6 +9,7 @@ import dev.tarn.bench.peers.Linux;
 import dev.tarn.local.LocalNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Locale;
 import java.util.concurrent.FutureTask;
 
@@ -33,7 +34,7 @@ public record Sustained(double perSecond, double microsPerGet, double busy, doub
         load.keepUnderWay(READS_PER_SERVER * (int) running);
         FutureTask<Sustained> watching = load.at(SETTLING, () -> watch(rig));
         ClientRig.run(load, List.of(watching));
-        return Futures.getUnchecked(watching);
+        return Objects.requireNonNull(Futures.getUnchecked(watching));
     }
 
     private static Sustained watch(ClientRig rig) {

@@ -171,12 +171,13 @@ public final class Replicas {
         assignedAll = false;
         latest.forEach((name, dataset) -> {
             Dataset old = before.get(name);
-            if (!dataset.equals(old)) {
-                boolean same = old != null && old.getId() == dataset.getId();
+            if (old == null || old.getId() != dataset.getId()) {
+                assign(dataset, _ -> false, false);
+            } else if (!dataset.equals(old)) {
                 assign(
                         dataset,
-                        same && trusted ? host.holder().unchanged(old, dataset) : _ -> false,
-                        same && withoutPlaces(dataset).equals(withoutPlaces(old)));
+                        trusted ? host.holder().unchanged(old, dataset) : _ -> false,
+                        withoutPlaces(dataset).equals(withoutPlaces(old)));
             }
         });
         assignedAll = trusted;

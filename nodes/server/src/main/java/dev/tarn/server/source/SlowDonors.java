@@ -49,7 +49,7 @@ public final class SlowDonors {
     private long nextTrialMs = Long.MIN_VALUE;
     private long lastWinMs = Long.MIN_VALUE;
 
-    /** @param rivals the peers to which the copy could turn, the nearest first */
+    /** One step of a copy, with the peers to which the copy could turn, the nearest first. */
     public record Fetch(Transport transport, Call call, long silenceMs, Supplier<List<String>> rivals) {}
 
     private record Step(Peer peer, Fetch fetch, CompletableFuture<Reply> reply, long sentMs, long bytesBefore) {}

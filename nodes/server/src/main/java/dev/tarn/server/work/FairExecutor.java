@@ -20,7 +20,7 @@ public final class FairExecutor implements Executor {
     private final HungJobs hung = new HungJobs();
     private volatile boolean onlyShare;
 
-    /** @param standIn one thread of the live rank */
+    /** What a starved pool falls back on: its stand-in is one thread of the live rank. */
     public record Share(Executor standIn, Starvation starvation, LongSupplier clockNanos) {}
 
     /** @param share null for the live pool, which gives way to no other */
