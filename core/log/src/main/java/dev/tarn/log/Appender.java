@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -67,6 +68,9 @@ final class Appender implements AutoCloseable {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Shares shares;
     private final boolean keepsToShares;
+    /** Those whose writer slows down by itself. */
+    private final Set<String> patientTopics;
+
     private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
@@ -108,7 +112,7 @@ final class Appender implements AutoCloseable {
             Function<ProducerHooks, Producer<byte[], byte[]>> producers,
             @Nullable WriterClock clock,
             boolean halts) {
-        this(lane, producers, true, clock, halts, new KeySharing());
+        this(lane, producers, true, clock, halts, new KeySharing(), Set.of());
     }
 
     Appender(
@@ -117,7 +121,9 @@ final class Appender implements AutoCloseable {
             boolean keepsToShares,
             @Nullable WriterClock clock,
             boolean halts,
-            KeySharing sharing) {
+            KeySharing sharing,
+            Set<String> patientTopics) {
+        this.patientTopics = patientTopics;
         attempts = new Attempts(sharing);
         this.clock = clock;
         this.halts = halts;
@@ -358,7 +364,8 @@ final class Appender implements AutoCloseable {
 
     /** Null while a record may go on waiting for room. An overload only slows a push or a sequence down, since a refusal would end it. */
     private @Nullable Exception whyNotWait(Append append, Shares.Gate gate) {
-        if (lane != TrafficClass.BULK && !halts && Math.min(append.waitedMs(), gate.savingForMs()) > OVERLOAD_WAIT_MS) {
+        boolean isPatient = lane == TrafficClass.BULK || halts || patientTopics.contains(append.topic);
+        if (!isPatient && Math.min(append.waitedMs(), gate.savingForMs()) > OVERLOAD_WAIT_MS) {
             return new TarnException(
                     ErrorCode.OVERLOADED,
                     "The log is getting more writes than it can save. This one was not sent, so send it again later");
@@ -585,10 +592,10 @@ final class Appender implements AutoCloseable {
             }
         }
 
-        /** A push that is slow, but gets on, may wait for any time. */
+        /** A push that gets on slowly, or is in line for its turn, may wait for any time. */
         boolean expired() {
             return waitedMs() > lane.deliveryTimeoutMs
-                    && (lane != TrafficClass.BULK || shares.sinceSaveMs() > lane.deliveryTimeoutMs);
+                    && (lane != TrafficClass.BULK || shares.sinceProgressMs() > lane.deliveryTimeoutMs);
         }
 
         long waitedMs() {

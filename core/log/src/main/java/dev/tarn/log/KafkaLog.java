@@ -43,6 +43,7 @@ public final class KafkaLog implements Log {
     private final @Nullable KafkaLog parent;
 
     private final Set<KafkaLog> halting = ConcurrentHashMap.newKeySet();
+    private final Set<String> patientTopics = ConcurrentHashMap.newKeySet();
     private final SpareAppenders spares = new SpareAppenders();
     private final KafkaClients clients;
     private final WriterClock clock;
@@ -103,6 +104,11 @@ public final class KafkaLog implements Log {
     @Override
     public void tellTime(long logMs, long withinMs) {
         clock.told(logMs, withinMs);
+    }
+
+    @Override
+    public void bePatientWith(Topic stream) {
+        patientTopics.add(names.getUnchecked(stream));
     }
 
     @Override
@@ -171,7 +177,8 @@ public final class KafkaLog implements Log {
                 lane == TrafficClass.LIVE || (lane == TrafficClass.BULK && !UNLIMITED),
                 lane == TrafficClass.LIVE ? clock : null,
                 parent != null,
-                sharing);
+                sharing,
+                patientTopics);
     }
 
     @Override

@@ -74,6 +74,9 @@ public interface Log extends AutoCloseable {
         throw new UnsupportedOperationException("This log can't call appends back");
     }
 
+    /** Says that the caller slows down by itself, so an overload needn't refuse its appends to this stream early. */
+    default void bePatientWith(Topic stream) {}
+
     /** Reaches the log through these members' log nodes from now on, since those of the cluster file may be retired. */
     default void useNodesOf(Members recorded) {}
 

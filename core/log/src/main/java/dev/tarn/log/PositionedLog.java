@@ -144,6 +144,11 @@ public final class PositionedLog implements Log {
     }
 
     @Override
+    public void bePatientWith(Topic stream) {
+        log.bePatientWith(stream);
+    }
+
+    @Override
     public void useNodesOf(Members recorded) {
         log.useNodesOf(recorded);
     }

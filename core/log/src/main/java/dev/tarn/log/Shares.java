@@ -193,11 +193,11 @@ final class Shares {
         return routes.getUnchecked(topic);
     }
 
-    /** Since any leader saved one of this appender's records. */
-    long sinceSaveMs() {
+    /** Since any leader saved one of this appender's records or told it a share, as one does while a pusher is in line. */
+    long sinceProgressMs() {
         return clockMs.getAsLong()
                 - leaders.values().stream()
-                        .mapToLong(leader -> leader.savedMs)
+                        .mapToLong(leader -> Math.max(leader.savedMs, leader.told.atMs))
                         .max()
                         .orElse(NEVER);
     }

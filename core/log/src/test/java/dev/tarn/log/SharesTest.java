@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.MockProducer;
@@ -32,6 +34,7 @@ class SharesTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final CompletableFuture<Shares> told = new CompletableFuture<>();
+    private final Set<String> patientTopics = new HashSet<>();
     private long nowMs;
 
     private static List<PartitionInfo> ledBy(int... leaders) {
@@ -75,6 +78,19 @@ class SharesTest {
         assertThat(gate.admits(0, BYTES)).isFalse();
         answer(shares, Errors.NONE, ShareNotes.note(16 << 20));
         assertThat(gate.admits(0, BYTES)).isTrue();
+    }
+
+    @Test
+    void aPusherKeepsItsPlaceForAsLongAsItsLeaderAnswers() {
+        Shares shares = new Shares(true, () -> {}, () -> nowMs);
+        Shares.Gate gate = gate(shares);
+        for (; nowMs < 3L * TrafficClass.BULK.deliveryTimeoutMs; nowMs += 2_000) {
+            answer(shares, Errors.INVALID_REQUIRED_ACKS, ShareNotes.note(0));
+            assertThat(gate.admits(0, BYTES)).isFalse();
+            assertThat(shares.sinceProgressMs()).isZero();
+        }
+        nowMs += TrafficClass.BULK.deliveryTimeoutMs;
+        assertThat(shares.sinceProgressMs()).isGreaterThan(TrafficClass.BULK.deliveryTimeoutMs);
     }
 
     @Test
@@ -138,6 +154,22 @@ class SharesTest {
         }
     }
 
+    @Test
+    void aWriterThatSlowsDownByItselfIsNotRefused() {
+        patientTopics.add("topic");
+        try (Appender appender = limitedAtNodeOne(false)) {
+            int count = (int) (Appender.OVERLOAD_WAIT_MS / 250) + 4;
+            List<CompletableFuture<?>> writes = IntStream.rangeClosed(1, count)
+                    .<CompletableFuture<?>>mapToObj(i -> appender.append("topic", 0, 0, value(i)))
+                    .toList();
+            await().atMost(PATIENCE)
+                    .pollInterval(Duration.ofMillis(250))
+                    .until(() -> saveOne() && writes.stream().allMatch(CompletableFuture::isDone));
+            assertThat(writes).noneMatch(CompletableFuture::isCompletedExceptionally);
+            assertThat(sent()).hasSize(count + 1).isSorted();
+        }
+    }
+
     /** Node 1 has saved a first record, and takes one at a time. */
     private Appender limitedAtNodeOne(boolean halts) {
         Appender appender = new Appender(
@@ -147,8 +179,11 @@ class SharesTest {
                     told.complete(hooks.shares());
                     return producer;
                 },
+                true,
                 null,
-                halts);
+                halts,
+                new KeySharing(),
+                patientTopics);
         CompletableFuture<?> first = appender.append("topic", 0, 0, value(0));
         await().atMost(PATIENCE).until(() -> told.isDone() && saveOne() && first.isDone());
         return appender;

@@ -165,6 +165,9 @@ public final class Writer {
     /** It also waits out the dataset's quota, so that a loader isn't refused. */
     public CompletableFuture<Void> room(String name) {
         Dataset dataset = known(name);
+        if (dataset != null) {
+            log.bePatientWith(Topic.stream(dataset));
+        }
         long aheadMs = dataset == null ? 0 : (long) debts.aheadMs(dataset, loop.nowMs());
         if (aheadMs == 0 && queue.unsavedBytes(name) > bytesPerSecond(name)) {
             // What waits for a controller or a new leader reaches the log all at once.

@@ -97,6 +97,15 @@ class WriteOverloadTest {
     }
 
     @Test
+    void theLogHearsOfAWriterThatAwaitsRoom() {
+        offer("d", 10, 1, HOT);
+        finishAfter(1);
+        assertThat(log.patient).isEmpty();
+        assertThat(client.raw("d").room()).isCompleted();
+        assertThat(log.patient).singleElement().extracting(Topic::kind).isEqualTo(Topic.Kind.STREAM);
+    }
+
+    @Test
     void theExcessIsRefusedAtOnceAndGoodputStaysAtItsPeak() {
         offer("d", 3 * CAPACITY, 40, HOT);
         finishAfter(40);
@@ -442,9 +451,15 @@ class WriteOverloadTest {
         long mostBytes;
         int batches;
         int refused = -1;
+        final List<Topic> patient = new ArrayList<>();
 
         FarLog() {
             loop.repeat(SAVE_MS, () -> List.copyOf(queues.keySet()).forEach(this::save));
+        }
+
+        @Override
+        public void bePatientWith(Topic stream) {
+            patient.add(stream);
         }
 
         @Override
