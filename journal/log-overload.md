@@ -65,3 +65,4 @@ The old run's writers heard the log's time only from their saves, so their deadl
 - **A crowd's start.** The p99 of 3.4 s came from one stretch of 5 s as the last of 500 tasks connected. The others had 1.2 to 2.7 s. With 300 tasks on a squeezed log, writes still failed, and copies fell out of sync.
 - **A heartbeat still has only 500 ms,** and `LiveDelay`, `StallWatch` and `LogStall` remain.
 - Not run: a thousand tasks, a narrow link, and 3 × 300 servers.
+- **A push crawls where a save takes over a second for another reason than its own load.** Its room is what it saves in 1.2 s, so it never grows then. In `SaveWindowTest`'s model, four pushers with a round trip of 1.2 s use 19% of their leader. The deleted `PacerTest` demanded 95% there, in a model without a limit on requests. No test has that case now, nor a lone pusher, nor noisy delays, nor leaders of unequal speed.
