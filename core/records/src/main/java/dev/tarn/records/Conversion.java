@@ -1,6 +1,7 @@
 package dev.tarn.records;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +157,28 @@ final class Conversion {
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether a field that both schemas have, at any depth, has another default in the newest. */
+    static boolean changesDefault(Schema earlier, Schema newest) {
+        return Types.branches(earlier).stream().anyMatch(before -> {
+            Schema now = counterpart(earlier, before, newest);
+            return now != null
+                    && switch (before.getType()) {
+                        case ARRAY -> changesDefault(before.getElementType(), now.getElementType());
+                        case MAP -> changesDefault(before.getValueType(), now.getValueType());
+                        case RECORD ->
+                            before.getFields().stream()
+                                    .anyMatch(field -> changesDefault(field, Names.target(before, field, now)));
+                        default -> false;
+                    };
+        });
+    }
+
+    private static boolean changesDefault(Schema.Field before, Schema.@Nullable Field now) {
+        return now != null
+                && (!Objects.deepEquals(before.defaultVal(), now.defaultVal())
+                        || changesDefault(before.schema(), now.schema()));
     }
 
     static @Nullable Schema counterpart(Schema source, Schema from, Schema target) {

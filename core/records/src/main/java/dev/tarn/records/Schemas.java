@@ -125,6 +125,13 @@ public final class Schemas {
         return value(currentId());
     }
 
+    /** Whether a field that a write leaves out may get another value than in a shorter history of the same dataset. */
+    public boolean changesDefaultOf(Schemas shorter) {
+        return currentId() > 0
+                && shorter.currentId() > 0
+                && Conversion.changesDefault(shorter.newestRow(), newestRow());
+    }
+
     /** Whether any schema has a field without which updates make no row. */
     public boolean requiresFields() {
         return parsableIds().anyMatch(id -> !value(id).getFields().stream().allMatch(Types::isOptional));

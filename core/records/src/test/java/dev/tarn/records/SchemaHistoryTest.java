@@ -39,6 +39,20 @@ class SchemaHistoryTest {
     }
 
     @Test
+    void aChangedDefaultIsFoundAtAnyDepthAndUnderANewName() {
+        String first = """
+                {"type":"record","name":"Row","fields":[{"name":"id","type":"long"},
+                 {"name":"items","default":null,"type":["null",{"type":"array","items":
+                  {"type":"record","name":"Item","fields":[{"name":"n","type":"long","default":1}]}}]}]}""";
+        String renamed = first.replace("\"n\"", "\"m\",\"aliases\":[\"n\"]");
+        Schemas earlier = codec(first).schemas();
+
+        assertThat(codec(first, renamed).schemas().changesDefaultOf(earlier)).isFalse();
+        assertThat(codec(first, renamed.replace(":1}", ":2}")).schemas().changesDefaultOf(earlier))
+                .isTrue();
+    }
+
+    @Test
     void aValueUnderAFailedPushsSchemaHasFieldsThatReadsLack() {
         String wider = row("n 'int'", "extra ['null','int']");
         DatasetCodec unshown = DatasetCodec.of(Dataset.newBuilder()

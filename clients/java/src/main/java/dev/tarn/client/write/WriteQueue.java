@@ -326,7 +326,8 @@ final class WriteQueue {
             }
             prepared.completeExceptionally(new TarnException(
                     ErrorCode.UNAVAILABLE,
-                    "Nothing was written: the write needs a controller, none answered in time, and others waited"));
+                    "Nothing was written: the write needs a controller, or a server that has heard of its schema."
+                            + " None answered in time, and others waited"));
         }
         boolean failed = prepared.isCompletedExceptionally();
         boolean shedsBacklog = isShedding(lane) && lane.waiters.size() > 1;

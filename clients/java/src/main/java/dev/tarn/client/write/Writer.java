@@ -251,7 +251,11 @@ public final class Writer {
         }
         try {
             Dataset heard = control.heardSchemas.of(dataset);
-            EncodedWrites writes = encode(request, dataset, heard);
+            boolean newDefaults = heard.getSchemasCount() < dataset.getSchemasCount()
+                    && DatasetCodec.of(dataset)
+                            .schemas()
+                            .changesDefaultOf(DatasetCodec.of(heard).schemas());
+            EncodedWrites writes = encode(request, dataset, newDefaults ? dataset : heard);
             return writes.newestSchemaId() <= heard.getSchemasCount() ? writes : null;
         } catch (RuntimeException mayFitANewerState) {
             return null;
