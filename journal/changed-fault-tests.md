@@ -569,3 +569,17 @@ But `2759c3b1` took the late rebuilds out of the known issues, though only the s
 
 A model that wrote none of them read the changes to fault tests since 0.6.0, and found no limit, timing, load or seed eased. It found that `StoredReleasesIT` ended a feed's wait by hand for format 6 too, which it now does only for format 5.
 The stored cluster of format 6 waits for two feeds after its loss, so `format6KeepsItsCertificatesAndIds` runs those again before it writes. That step came after the review.
+
+## The tests of reads near capacity
+
+A model that wrote none of these changes read them, up to `cd92c1d2`. It ran only what the table says.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `bench clients`' load | As strict as was asked, by reading. **It has never run in its real shape** | It takes 82.5% of the survivors' cores over their CPU time for a get, just before each fault, and reports that time and the steal. Gets are cheapest in a backlog, so the figure errs towards more load. Other work in those 3 s, such as a compiler's or the push before `arrivals`, lowers it. A lower load than before is possible, so `--peak 28000` must still be reported, and that takes a run of its own |
+| `OverloadIT` | Stricter, **after a repair** | A second peak had excused any collapse that outlasted the overload, even below the old 40%. That floor now holds against the first peak. Between 40% and 85%, a lasting slowdown still passes for the host's |
+| `FullOverloadIT` | Stricter | It had excused any goodput |
+| Whether those two can flake | Yes, but not by a narrow margin | Their four runs had 106% to 135%. They fail if the host takes a fifth or more of the speed in the 10 s that are judged, and in neither measurement of the peak. The peak is itself measured in an overload, so they show that goodput doesn't fall further, and not that it is near the capacity |
+| `RestsTest` | As strict for a deep overload, and it can't flake | The limits are the same, and its time is simulated. "Shedding" had meant any cutoff, and now means three halvings. A mild overload's smaller rests are the design, and a new case holds them |
+| `AsideReadsTest` | Stricter, and it can't flake | The old assertions are all there, and its clock and seeds are fixed. The new cases of ranking depend on the number of cores, and passed with each from 1 to 12 |
+| `RefusedReadsTest`, `RankedListOverloadTest`, `FloatMathTest`, `FakeThread`, `FakeNode` | Stricter, or the same | Four expected failures must now pass. The fakes' rests and disks are off by default |

@@ -36,6 +36,9 @@ final class Overload {
     private static final double GROWTH = 1.3;
     private static final int TRIAL_SECONDS = 2;
     private static final double LEAST_GOODPUT = 0.85;
+    /** Of the first peak, whatever the second is. That one is low too if the overload has left the servers slow. */
+    private static final double NO_COLLAPSE = 0.4;
+
     private static final double MOST_MEMORY_GROWTH = 1.25;
 
     private Overload() {}
@@ -130,7 +133,7 @@ final class Overload {
         double memory = Footprint.memoryMb(servers);
         double answered = (double) windows.getFirst().keysPerSecond();
         long peakKeys = peak.keysPerSecond();
-        if (answered <= LEAST_GOODPUT * peakKeys) {
+        if (answered <= LEAST_GOODPUT * peakKeys && answered > NO_COLLAPSE * peakKeys) {
             // A core of a busy machine can lose half of its speed between two measurements.
             peakKeys = Math.min(peakKeys, findPeak(run, loud, sustainable).keysPerSecond());
         }
