@@ -2,6 +2,7 @@ package dev.tarn.client.overload;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -29,6 +30,7 @@ public final class Patience {
 
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger turns = new AtomicInteger();
+    private final AtomicBoolean mayScout = new AtomicBoolean();
     private final LongAdder started = new LongAdder();
     private final LongAdder answered = new LongAdder();
 
@@ -83,6 +85,11 @@ public final class Patience {
         return turns.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
     }
 
+    /** Whether such a read may go whatever was last heard. One may after each look without a new read, since nothing else brings news. */
+    public boolean takeScoutsTurn() {
+        return mayScout.getAndSet(false);
+    }
+
     void onStarted(long nowMs) {
         lookIfDue(nowMs);
         started.increment();
@@ -111,6 +118,7 @@ public final class Patience {
         double asked = (double) started.sumThenReset() * LOOK_MS / elapsedMs;
         double done = (double) answered.sumThenReset() * LOOK_MS / elapsedMs;
         turns.set(TURNS);
+        mayScout.set(asked == 0);
         best *= Math.exp(-elapsedMs / BEST_FADES_MS);
         youngLooks = uselessMs > 0 ? 0 : best < 1 ? LOOKS : Math.max(0, youngLooks - 1);
         // In a known overload, one good look may be a swing of the cutoffs.
