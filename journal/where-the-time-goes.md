@@ -167,3 +167,7 @@ So our belief that the log's CPU runs out at this load was wrong: its nodes were
 | A controller | 0.2 | Its review of all placements takes 60% |
 
 So the work goes to what a write costs in requests, to the walks over partitions, to the pushers' windows, and to the connections that a crowd opens as it starts and after a loss.
+
+## A question for two builds on the same machines
+
+The run after that work had slower machines, and its push under load was slower too. Was that the machines, or the leaders' new windows? Only the two builds in turn on one set of machines can tell. A third of the size keeps each node's share.
