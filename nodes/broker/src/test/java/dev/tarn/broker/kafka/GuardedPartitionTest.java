@@ -3,6 +3,7 @@ package dev.tarn.broker.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.Mockito.RETURNS_DEEP_STUBS;
+import static org.mockito.Mockito.doReturn;
 import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.when;
 
@@ -147,6 +148,7 @@ class GuardedPartitionTest {
         when(manager.brokerEpochSupplier()).thenReturn(() -> 0L);
         when(manager.metadataCache()).thenReturn(metadata);
         when(manager.alterPartitionManager()).thenReturn(controller);
+        doReturn(mock(WaitingFetches.class)).when(manager).delayedFetchPurgatory();
         return manager;
     }
 
