@@ -53,6 +53,7 @@ class GuardedPartitionTest {
     private final Uuid id = Uuid.randomUuid();
     private final Queue<Runnable> answers = new ArrayDeque<>();
     private long nowMs = 1_000_000;
+    private final WaitingFetches fetches = new WaitingFetches(1, () -> nowMs);
     private UnifiedLog log;
     private GuardedPartition partition;
 
@@ -100,7 +101,8 @@ class GuardedPartitionTest {
     }
 
     @AfterEach
-    void close() {
+    void close() throws Exception {
+        fetches.shutdown();
         log.close();
     }
 
@@ -148,7 +150,7 @@ class GuardedPartitionTest {
         when(manager.brokerEpochSupplier()).thenReturn(() -> 0L);
         when(manager.metadataCache()).thenReturn(metadata);
         when(manager.alterPartitionManager()).thenReturn(controller);
-        doReturn(mock(WaitingFetches.class)).when(manager).delayedFetchPurgatory();
+        doReturn(fetches).when(manager).delayedFetchPurgatory();
         return manager;
     }
 
