@@ -171,3 +171,55 @@ So the work goes to what a write costs in requests, to the walks over partitions
 ## A question for two builds on the same machines
 
 The run after that work had slower machines, and its push under load was slower too. Was that the machines, or the leaders' new windows? Only the two builds in turn on one set of machines can tell. A third of the size keeps each node's share.
+
+## The table at 3 × 300, after that work
+
+This is one run of commit `cd92c1d2` with the same plan, on fresh machines. **They were worse ones.** The same start took 18% more CPU, their hosts took 5% of the time in place of 2, and the echo's median p99 was 242 ms in place of 48.
+
+| Phase | Machines | Limit | Half | 90% | Last | Computing | Sending | Disk | Taken by the host | Waiting, and for what | Why the last were last |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| 900 servers start | Servers | 28 | 28 | 30 | 36 | 91% | 2% | 0% | 1% | 1% | A slower machine, which lost 11%, had 6 of the last 10 |
+| A push begins, under load | Log | 0.3 | 6.0 | 6.3 | 6.4 | 39% | 15% | 2% | 6% | 38%, for the cut (1.8 s) and the topic (3.1 s) | No tail |
+| It is written, with no other load | Log | 3 | 11.3 | 11.7 | 11.9 | 35% | 13% | 1% | 4% | 48%, and for what was not measured | No tail |
+| **It is written beside reads and the stream** | Log | 3.3 | 15.7 | 17.4 | 17.8 | 36% | 18% | 2% | 6% | 38%, probably for three log nodes that lost 20 to 37% to their hosts | Mostly west's pushers |
+| It is loaded | Servers | 1.5 | 16.7 | 18.5 | 21.0 | 56% | 15% | 0% | 4% | 24%, for the log | No tail |
+| It is swapped in, from its seal | Servers | 0.3 | 2.1 | 2.3 | 2.4 | 49% | 13% | 0% | 3% | 33%, for east to be ready | No tail |
+| A tenth of two regions is rebuilt | Servers | 32 | 51 | 64 | 88 | 40% | 13% | 0% | 6% | 39%, mostly for the wait of 30 s | A slower machine, which was 11% idle, had 3 of the last 4 |
+| After a region and a zone die, lag is under 3 s | Servers | 3 | 11 | 13 | 22 | 29% | 12% | 0% | 5% | 53%, a third of it on the dead machines | Four machines of east, two of them nearly full |
+
+| One read of 100 keys, ms | Typical | Slowest 1% | An echo beside it: typical | Slowest 1% | Failed |
+|---|--:|--:|--:|--:|--:|
+| The first 10 s | 45 | 1,004 | 25 | 246 | 0 |
+| Steady, seconds 10 to 20 | 13 | 144 | 14 | 224 | 0 |
+| The push's worst 10 s | 14 | 420 | 14 | 291 | 0 |
+| The first 10 s of the loss | 123 | 2,032 | 21 | 238 | 0 |
+
+The drill passed again, with no failed read or write, all eight promises kept and all rebuilds in time. But saves took 4.1 s at p99 in the push, against 0.9, and the rebuilds' tail was longer.
+A writer's thread fell from 0.35 cores to 0.14. A log node took 1.0 as before, and a server a fifth more, which fits the slower machines.
+
+## Both builds on the same machines
+
+`trials/full-size/third.toml` ran six times on 49 machines, with `048debf3` and `cd92c1d2` in turn. No read failed or was wrong. The runs were cut off before their records were written, so the promises were not checked.
+
+| | Before | After |
+|---|--:|--:|
+| A push is written with no other load, s | 21.8; 19.8; 19.8 | 13.6; 14.1; 12.8 |
+| It is written beside reads and the stream, s | 14.9; 14.5; 15.7 | 9.4; 11.0; 10.6 |
+| From its start until it is served, s | 24.8; 30.1; 30.0 | 18.4; 26.4; 23.2 |
+| Saves' worst p99 beside it, ms | 627; 602; 532 | 618; 815; 659 |
+| Cores of a log node in calm | 0.97; 0.96; 1.03 | 0.87; 1.16; 0.87 |
+| Cores of eleven servers | 2.13; 2.21; 2.21 | 1.97; 2.03; 2.01 |
+| Cores of a generator | 0.75; 0.71; 0.77 | 0.57; 0.59; 0.62 |
+| Reads' p99 in the first 10 s of the loss, ms | 301; 578; 395 | 170; 309; 383 |
+| The echo's in that window | 52; 106; 88 | 87; 110; 91 |
+
+In the second run of the new build, hosts took 12% of the log nodes' time. So a push is about 30% quicker, and saves beside it are a little slower. The slow push of the run above was probably its machines' doing. Rebuilds were not compared.
+
+## What stands in the way at 3 × 300
+
+- **A push is at 3.2 times its limit at best, and the target is 2.** That limit counts only bytes. Beside the stream a log node spent 58% of its cores on Tarn and the tunnels, and the busiest 90%, so cores are the nearer limit.
+  Each task also has cold code and 27 new connections for a push of 80 MB. [The log's window](log-overload.md) has the rest.
+- **A wide read's median window is within the floor,** at 0.83 and 0.41 times the echo's p99, since Tarn hedges and the echo doesn't. **The worst window is at 9 times,** and the target is 2.
+  The worst are the first 10 s and those after a loss. In both, a generator's ten clients share four cores, and their reading threads waited for a core as long as they ran.
+  After a loss each client also calls 100 dead servers a second for as long as the state lists them as up, which doubled those threads' CPU. Nothing was changed for that.
+- **A log node's cost is its requests and syncs.** Cheaper bytes and fetches left it at about a core for 370 writes a second. [A write's cost](cost-of-a-write.md) and [cheap TLS](cheap-tls.md) have the profiles.

@@ -22,6 +22,7 @@ It needs Linux, JDK 25 in `JAVA_HOME`, Python 3.11 and `tarn`'s usual tools. Eac
 |---|---|---|
 | 3 × 300 | `--plan lab/verify/drills/many-machines.toml --logs 9` | 151 of 4 cores |
 | 3 × 300, for timing | `--plan journal/trials/full-size/calm.toml --logs 9` | The same |
+| 3 × 99, for two builds in turn | `--plan journal/trials/full-size/third.toml --servers 99 --server-machines 9` | 49 of 4 cores |
 | 3 × 1,500 | `--plan journal/trials/full-size/full-size.toml --servers 1500 --server-machines 48 --logs 12` | 253 of 8 cores |
 | 3 × 4, to try the scripts | `--plan journal/trials/full-size/small.toml --servers 4 --server-machines 4 --logs 1 --host 127.0.0.1{}` | 22, as processes of one machine, with `TARN_CROWDED=1` |
 

@@ -9,8 +9,8 @@ import dev.tarn.bench.peers.Linux;
 import dev.tarn.local.LocalNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 
 /**
