@@ -217,9 +217,9 @@ In the second run of the new build, hosts took 12% of the log nodes' time. So a 
 
 ## What stands in the way at 3 × 300
 
-- **A push is at 3.2 times its limit at best, and the target is 2.** That limit counts only bytes. Beside the stream a log node spent 58% of its cores on Tarn and the tunnels, and the busiest 90%, so cores are the nearer limit.
+- **A push is at 2.8 to 3.3 times its limit in those three runs, where it was at 4.4 to 4.8. The target is 2.** That limit counts only bytes. At 3 × 300 the busiest log node was only 7 to 19% idle in the push, so its cores are probably the nearer limit.
   Each task also has cold code and 27 new connections for a push of 80 MB. [The log's window](log-overload.md) has the rest.
 - **A wide read's median window is within the floor,** at 0.83 and 0.41 times the echo's p99, since Tarn hedges and the echo doesn't. **The worst window is at 9 times,** and the target is 2.
   The worst are the first 10 s and those after a loss. In both, a generator's ten clients share four cores, and their reading threads waited for a core as long as they ran.
-  After a loss each client also calls 100 dead servers a second for as long as the state lists them as up, which doubled those threads' CPU. Nothing was changed for that.
+  After a loss each client also calls up to 100 dead servers a second, for as long as the state lists them as up. With that and half as many reads again, those threads took two to three times their CPU. Nothing was changed for that.
 - **A log node's cost is its requests and syncs.** Cheaper bytes and fetches left it at about a core for 370 writes a second. [A write's cost](cost-of-a-write.md) and [cheap TLS](cheap-tls.md) have the profiles.
