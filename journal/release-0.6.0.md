@@ -10,7 +10,7 @@ Release 0.5.0 is `6cc9115c`. No run was allowed more than five minutes, so some 
     ./tarn bench ladder --shape main-job 756436:push:bracket valkey:510000:push:bracket
 
 Release 0.5.0 and `e92f039a` ran in turn, each with its own benchmark. On this shape the two benchmarks differ only in Valkey's settings, so Valkey ran in the new tree alone.
-Each search began at the rate that had last held. [`docs/main-job.csv`](../docs/main-job.csv) has every trial, with a failed read as 60,000 ms. Rates are thousand keys a second per server core.
+Each search began at the rate that had last held. [`trials/main-job-0.6.0.csv`](trials/main-job-0.6.0.csv) has every trial, with a failed read as 60,000 ms. Rates are thousand keys a second per server core.
 
 | Run | 0.5.0 held; failed | `e92f039a` held; failed | Valkey held; failed | Over Valkey | Over 0.5.0 |
 |--:|---|---|---|--:|--:|
